@@ -19,3 +19,4 @@ That time is now derived from the term.
 restore [was not detected](bug-restored-backup-reuses-counters.md), the index stays published until `unpublish` or `drop`.
 
 **Test.** `test_returning_node_publishes_an_index_only_if_the_restored_store_has_it`.
+`test_retried_recovery_does_not_move_the_restore_time_past_its_term` covers the time of the restore.

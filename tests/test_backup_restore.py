@@ -2,15 +2,17 @@
 
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import flashvec
+from build_faults.stored_version import parse_message
 from harness import generate_dataset, wait_until
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.served_index import ID_STRIDE, K, ServedIndex
-from test_node_replacement import is_serving
+from test_node_replacement import is_serving, read_cluster_record
 
 SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
 
@@ -76,6 +78,31 @@ def test_restored_backup_reuses_no_epoch_or_version(start_cluster, tmp_path):
     assert index.admin.get_index(index.name).epoch > lost_epoch + 1_000_000
     assert index.check_query(client, 0).version == 1
     assert index.build_version() > lost_version + 1_000_000
+
+
+def test_retried_recovery_does_not_move_the_restore_time_past_its_term(start_cluster, tmp_path):
+    cluster = start_index(start_cluster, tmp_path).cluster
+    save_etcd_snapshot(cluster)
+    back_up_store(cluster)
+    restore_store(cluster)
+    restart_etcd_from_snapshot(cluster)
+
+    def parse_cluster_record():
+        return parse_message("flashvec.pb.ClusterRecord", read_cluster_record(cluster))
+
+    # The leader retries its recovery while a directory keeps node0 from saving the catalog file.
+    catalog_path = cluster.directory / "node0/state/catalog"
+    catalog_path.mkdir(parents=True)
+    cluster.restart("controller0", "node0", wait=False)
+    wait_until(lambda: parse_cluster_record().restore_unix_ms > 0)
+    # The upper half of a term is the Unix time of its start.
+    wait_until(lambda: time.time() > (parse_cluster_record().term >> 32) + 3)
+    wait_until(lambda: "waits for the catalog to be saved" in cluster.read_log("controller0"))
+    catalog_path.rmdir()
+    wait_until(lambda: is_serving(cluster, "node0"))
+
+    record = parse_cluster_record()
+    assert 0 < record.restore_unix_ms // 1000 <= record.term >> 32
 
 
 @pytest.mark.parametrize("is_dropped_in_backup", [False, True])
