@@ -31,7 +31,8 @@ queries below the range, and its gate also tests the held-out queries nearest to
 are refused under each metric. A topic that only lacked lists is still answered: 0.50 to 0.72 became 0.90 to 0.95 for three seeds.
 
 **Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. Such a correction
-does not refuse a k whose requests reach the target on average. Under about 5% of the traffic, the refusal can take a further correction.
+adds no refusal if all requests below the range together reach the target on average. Otherwise it
+[can also refuse a k whose own requests reach it](bug-correction-refuses-healthy-k.md). Under about 5% of the traffic, the refusal can take a further correction.
 The limits of exclusions are still measured on all queries.
 
 **Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,

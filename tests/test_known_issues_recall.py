@@ -1,17 +1,23 @@
 """Open bugs of the recall promise; see the known issues in README.md."""
 
+import contextlib
+import itertools
+
 import numpy as np
 import pytest
 
-from harness import generate_dataset, search_exactly
+import flashvec
+from harness import generate_dataset, search_exactly, wait_until
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 from test_displaced_results import generate_clustered_vectors
 from test_drift import (
+    FREQUENT_AUDITS,
     NO_AUDITS,
     build_and_delete_input,
     build_with_distant_queries,
     find_missed_topic,
     generate_mix,
+    generate_region,
 )
 from test_filter_calibration import measure_range_recalls
 from test_filter_recall import write_input
@@ -78,3 +84,36 @@ def test_frequent_queries_reach_the_target_under_every_filter(start_cluster, tmp
         for low in range(50)
     ]
     assert np.min(recalls) >= TARGET - 0.011
+
+
+@pytest.mark.xfail(
+    reason="the gate tests the queries of k = 1 at every k below the range",
+    raises=flashvec.InvalidArgumentError,
+    strict=False,
+)
+def test_correction_keeps_answering_a_k_whose_requests_reach_the_target(start_cluster, tmp_path):
+    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": False}
+    cluster = start_cluster(nodes=1, workers=4, settings=settings)
+    random = np.random.default_rng(1)
+    # The log lacks a region whose items have 20 variants. Its queries request only k = 1.
+    variants = random.normal(np.repeat(generate_mix(random, 0, 250), 20, axis=0), 0.0001)
+    variants /= np.linalg.norm(variants, axis=1, keepdims=True)
+    base, log, usual = np.split(generate_region(random, 10_600, 30, 30), [5000, 6000])
+    base = np.concatenate([base, np.float32(variants)])
+    options = {"k_range": "300:300", "max_excluded_ids": 0, "copies": 8}
+    build_and_delete_input(cluster, tmp_path, base, log, **options)
+    hard = generate_mix(random, 0, 400)
+    batches = itertools.cycle(zip(np.split(usual, 50), np.split(hard, 50), strict=True))
+    client = cluster.connect()
+    assert measure_recalls(client, base, usual[::46], 5)[0].mean() >= TARGET
+
+    def has_version_changed():
+        usual_batch, hard_batch = next(batches)
+        # The refusal of k = 1 is correct.
+        with contextlib.suppress(flashvec.InvalidArgumentError):
+            client.search_batch("items", hard_batch, k=1, timeout=60)
+        client.search_batch("items", usual_batch[::46], k=5, timeout=60)
+        return client.search_batch("items", usual_batch, k=300, timeout=60)[0].version > 1
+
+    wait_until(has_version_changed, timeout=80)
+    assert len(client.search("items", usual[0], k=5, timeout=60).ids) == 5
