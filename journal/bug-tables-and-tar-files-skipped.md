@@ -26,7 +26,8 @@ another name that has further rows or another order of components. One thread re
 - up to 16 rows without an `id`, or as JSON Lines or `.npy` in a tar file, which look like statistics, and components with unrelated names, which look like metrics;
 - a text file beside an input of over 2^28 components plus 64 times its rows, since each file's search is bounded;
 - a table whose first or last component is always a whole number, which looks like an id or a label;
+- a table whose rows have nearly the directions of the input's, as with a large common offset, which looks like a rounded copy;
 - Parquet in a tar file, unless it has the input's embedding column;
 - a table with the stem of an input file, since a conversion may filter or transform the rows.
 
-**Tests.** `tests/test_skipped_files.py`; `tests/test_known_issues_input.py` shows two open cases.
+**Tests.** `tests/test_skipped_files.py`; `tests/test_known_issues_input.py` shows three open cases.

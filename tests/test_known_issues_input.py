@@ -103,3 +103,10 @@ def test_table_whose_last_component_is_constant_is_not_skipped(cluster, tmp_path
 def test_directories_whose_number_is_no_part_number_are_built(cluster, tmp_path):
     write_shard_directories(tmp_path, ["week-1-of-52", "week-2-of-52"])
     cluster.build("weeks", tmp_path, **OPTIONS)
+
+
+@pytest.mark.xfail(reason="the rows look like a rounded copy", raises=AssertionError, strict=True)
+def test_table_of_other_rows_with_a_large_common_offset_is_not_skipped(cluster, tmp_path):
+    np.save(tmp_path / "a.npy", VECTORS[:60] + 1000)
+    np.savetxt(tmp_path / "b.csv", VECTORS[60:] + 1000, delimiter=",")
+    cluster.run_failing("build", "offset", input=tmp_path, **OPTIONS)
