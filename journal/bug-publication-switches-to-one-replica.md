@@ -19,4 +19,9 @@ the pointer moved with 4 of 4 replicas; 3 of 17,868 queries were refused, none n
 **Cost.** Such a publication takes longer: 55 s with the added node. A stuck minority is still left behind, so the remaining nodes need the
 capacity for all queries, as after a failure. A shard whose other replicas are on stuck nodes, as with one of two nodes, then has a single replica.
 
-**Test.** `LoadedMajorityTest`.
+**Open.** Another tester (a model) found two ways past the wait while half of the nodes cannot reach the store. No fix was tried.
+
+- A `drain` assigns further replicas of the served version, so `CountReadyNodes` omits nodes that still serve it.
+- A canary or standby version has no straggler timeout, so a single pause of an unfinished node moves the pointer.
+
+**Test.** `LoadedMajorityTest`, whose `KnownIssue` cases are expected failures.

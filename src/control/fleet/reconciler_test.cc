@@ -272,6 +272,28 @@ TEST_F(LoadedMajorityTest, AVersionWithAsManyNodesAsTheServedOneNeedsNoMajority)
   EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
+// An expected failure; see "Known issues" in README.md. Version 1 should stay current.
+TEST_F(LoadedMajorityTest, KnownIssueAnUnloadedReplicaOfTheServedVersionEndsTheWait) {
+  ASSERT_OK(PublishManually(2));
+  // Each node still has the manifest and three of the four shards.
+  for (const std::string& node_id : stalled_nodes_) {
+    nodes_[node_id].mutable_loaded_items()->RemoveLast();
+  }
+  RunRound();
+  RunRound(options_.straggler_timeout);
+  EXPECT_EQ(GetCurrentVersion(), 2);
+}
+
+// An expected failure; see "Known issues" in README.md. Version 1 should stay current.
+TEST_F(LoadedMajorityTest, KnownIssueAShortOutagePublishesACanaryWithoutAMajority) {
+  ASSERT_OK(PublishInMode(2, v1::PUBLISH_MODE_LOAD));
+  RunRound(options_.straggler_timeout);
+  ASSERT_OK(PublishManually(2));
+  for (const char* node_id : {"b", "c", "d"}) KillNode(node_id);
+  RunRound();
+  EXPECT_EQ(GetCurrentVersion(), 2);
+}
+
 TEST_F(ReconcilerTest, RefusesAVersionThatNoReplicaCanLoad) {
   PublishVersions(1);
   const uint64_t version = RegisterVersion();
