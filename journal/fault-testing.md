@@ -358,6 +358,7 @@ These runs used one 32-core machine, with the same seed, load, timing and limits
 | a15ce69 | 1 | 0 | 10 of 33,833 counted queries failed |
 | 4830612 | 2 | 0 | The repair ended 4 s before the pause |
 | 4830612 | 2 | 0, but **one `deadline` violation** | Its cause is not traced. The repair ended 6 s before the pause |
+| 8ffabd8 | 2 | 0, but **two `deadline` violations** | Plain gRPC calls to two cut-off nodes got the library's own `DEADLINE_EXCEEDED` 0.17 and 0.45 s late, for an unknown reason. The repair ended 2.5 s before the pause |
 
 After the schedule at a15ce69, its cluster got the test's unrecorded mix for 7 s at each rate, with a timeout of 0.5 s:
 
