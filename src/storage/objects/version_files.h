@@ -19,7 +19,7 @@ namespace flashvec {
 
 class Router;
 
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 
 // Returns DATA_LOSS unless the shards are valid and the size of each partition's lists agrees with
 // its list count.
