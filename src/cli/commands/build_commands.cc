@@ -217,12 +217,25 @@ void AddInputOverrides(CLI::App& command, v1::InputOptions& options) {
           },
           "The order that --ids or row indices follow: part-2 before part-10, or after it")
       ->check(CLI::IsMember({"numeric", "listed"}));
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--exclude",
+          [&options](const std::vector<std::string>& globs) {
+            options.mutable_exclude_globs()->Assign(globs.begin(), globs.end());
+          },
+          "A glob of files or directories to omit from --input, such as '*.csv'; may be repeated")
+      ->allow_extra_args(false);
+  command
+      .add_option_function<uint64_t>(
+          "--expected-rows", [&options](uint64_t count) { options.set_expected_row_count(count); },
+          "Fail unless the input has exactly this many rows")
+      ->check(MakeRangeValidator(1, 1e15));
   command.add_flag_callback(
       "--row-index-ids", [&options] { options.set_use_row_index_ids(true); },
       "Use row indices as ids, whatever columns the input has");
   command.add_flag_callback(
       "--allow-incomplete-export", [&options] { options.set_allow_incomplete_export(true); },
-      "Accept an export with temporary, skipped or missing parts");
+      "Accept an export that is uncommitted or lacks a part");
   command.add_flag_callback(
       "--allow-table-files", [&options] { options.set_allow_table_files(true); },
       "Read the files of a Delta Lake, Iceberg or Hudi table, including any deleted rows");
