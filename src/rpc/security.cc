@@ -21,15 +21,17 @@
 namespace flashvec {
 namespace {
 
-constexpr std::array kRoles = {Role::kQuery, Role::kAdmin, Role::kCluster};
+constexpr std::array kRoles = {Role::kQuery, Role::kWrite, Role::kAdmin, Role::kCluster};
 
 const std::string& GetOwnToken(const SecurityOptions& options, Role role) {
   if (role == Role::kQuery) return options.query_token;
+  if (role == Role::kWrite) return options.write_token;
   return role == Role::kAdmin ? options.admin_token : options.cluster_token;
 }
 
 const std::vector<std::string>& GetAcceptedTokens(const SecurityOptions& options, Role role) {
   if (role == Role::kQuery) return options.accepted_query_tokens;
+  if (role == Role::kWrite) return options.accepted_write_tokens;
   return role == Role::kAdmin ? options.accepted_admin_tokens : options.accepted_cluster_tokens;
 }
 
@@ -133,11 +135,12 @@ absl::Status CreateTlsContexts(const SecurityOptions& options, Security::TlsMate
 
 std::string_view GetRoleName(Role role) {
   if (role == Role::kQuery) return "query";
+  if (role == Role::kWrite) return "write";
   return role == Role::kAdmin ? "admin" : "cluster";
 }
 
 absl::Status RoleSet::Require(Role role) const {
-  if ((bits_ >> static_cast<unsigned>(role) & 1U) != 0) return absl::OkStatus();
+  if (Contains(role)) return absl::OkStatus();
   return absl::PermissionDeniedError(
       absl::StrCat("the method requires the ", GetRoleName(role), " token"));
 }
@@ -208,7 +211,8 @@ absl::Status Security::AuthorizeHeader(std::string_view authorization, Role requ
 
 const std::string& Security::GetToken(Role role) const {
   if (role != Role::kQuery || !options_.query_token.empty()) return GetOwnToken(options_, role);
-  return options_.cluster_token.empty() ? options_.admin_token : options_.cluster_token;
+  if (!options_.cluster_token.empty()) return options_.cluster_token;
+  return options_.admin_token.empty() ? options_.write_token : options_.admin_token;
 }
 
 bool Security::HasTokens() const { return !GetToken(Role::kQuery).empty(); }

@@ -12,9 +12,10 @@
 
 namespace flashvec {
 
-// What a method requires of its caller. Every token grants kQuery. kAdmin (operators) and kCluster
-// (nodes, controllers and workers) are granted only by their own token.
-enum class Role { kQuery, kAdmin, kCluster };
+// What a method requires of its caller. Every token grants kQuery. kWrite (ingestion), kAdmin
+// (operators) and kCluster (nodes, controllers and workers) are granted only by their own token.
+enum class Role { kQuery, kWrite, kAdmin, kCluster };
+inline constexpr size_t kRoleCount = 4;
 
 std::string_view GetRoleName(Role role);
 
@@ -36,11 +37,13 @@ struct SecurityOptions {
   std::string query_token;
   std::string admin_token;
   std::string cluster_token;
+  std::string write_token;
   // Further tokens that listeners accept and that are never presented, so that processes can change
   // a token one at a time. Each requires the role's own token.
   std::vector<std::string> accepted_query_tokens;
   std::vector<std::string> accepted_admin_tokens;
   std::vector<std::string> accepted_cluster_tokens;
+  std::vector<std::string> accepted_write_tokens;
 
   // Permits non-loopback addresses without TLS or tokens, which saves the CPU time of encryption
   // (journal/transport.md). Off because anyone on the network could then read the traffic and
@@ -52,6 +55,7 @@ struct SecurityOptions {
 class RoleSet {
  public:
   void Add(Role role) { bits_ |= 1U << static_cast<unsigned>(role); }
+  bool Contains(Role role) const { return (bits_ >> static_cast<unsigned>(role) & 1U) != 0; }
 
   // Returns PERMISSION_DENIED unless the set contains `role`.
   absl::Status Require(Role role) const;
@@ -84,7 +88,7 @@ class Security {
   absl::Status AuthorizeHeader(std::string_view authorization, Role required_role) const;
 
   // Returns the token to present for `role`, or an empty string. For kQuery it is the first that is
-  // set of the query, cluster and admin tokens.
+  // set of the query, cluster, admin and write tokens.
   const std::string& GetToken(Role role) const;
 
   const SecurityOptions& options() const { return options_; }

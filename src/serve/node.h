@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -24,6 +25,8 @@ struct NodeOptions {
   std::string grpc_address = "127.0.0.1:0";
   // The host that other processes use to reach both listeners. Empty selects each listener's host.
   std::string advertised_host;
+  // Without them, the node refuses writes and reads those of other nodes from the object store.
+  std::vector<std::string> controller_addresses;
   size_t thread_count = 1;
   // 0 turns off the cache and, with it, cache replicas.
   size_t list_cache_bytes = size_t{64} << 20;

@@ -50,9 +50,11 @@ Settings BindSharedSettings(Config& config) {
       {"security.tls_certificate_file", BindPath(security.tls_certificate_file)},
       {"security.tls_key_file", BindPath(security.tls_key_file)},
       {"security.query_token", BindString(security.query_token)},
+      {"security.write_token", BindString(security.write_token)},
       {"security.admin_token", BindString(security.admin_token)},
       {"security.cluster_token", BindString(security.cluster_token)},
       {"security.accepted_query_tokens", BindArray(security.accepted_query_tokens, BindString)},
+      {"security.accepted_write_tokens", BindArray(security.accepted_write_tokens, BindString)},
       {"security.accepted_admin_tokens", BindArray(security.accepted_admin_tokens, BindString)},
       {"security.accepted_cluster_tokens", BindArray(security.accepted_cluster_tokens, BindString)},
       {"security.allow_insecure", BindBool(security.allow_insecure)},
@@ -178,6 +180,7 @@ absl::StatusOr<Config> LoadConfig(const std::vector<std::filesystem::path>& file
   }
   RETURN_IF_ERROR(
       AddContext(ApplyDocument(overrides, std::filesystem::current_path(), settings), "--set"));
+  config.node.controller_addresses = config.controller_addresses;
   config.worker.controller_addresses = config.controller_addresses;
   return config;
 }

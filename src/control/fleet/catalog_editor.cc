@@ -36,6 +36,8 @@ void AdvanceCountersPastBackup(const pb::ClusterRecord& cluster, pb::IndexRecord
   if (is_dropped) index.set_last_dropped_version(index.last_reserved_version());
   index.set_epoch(std::max(index.epoch(), unix_ms));
   index.set_denylist_revision(std::max(index.denylist_revision(), unix_ms));
+  // An index takes over 1,000 writes a second, but under a million.
+  index.set_min_revision(std::max(index.min_revision(), unix_ms * 1000));
 }
 
 CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence, CatalogSync& sync)

@@ -39,6 +39,8 @@ class EtcdFleetManager final : public FleetManager {
 
   void Stop() override { editor_.Stop(); }
 
+  CatalogLeader& GetCatalogLeader() override { return leader_; }
+
   absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
                                           pb::BuildLogEntry build, uint64_t base_version) override {
     RETURN_IF_ERROR(ValidateName("index", index));

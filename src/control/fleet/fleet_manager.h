@@ -23,6 +23,8 @@
 
 namespace flashvec {
 
+class CatalogLeader;
+
 // The version whose drift a new version corrects, if any; see pb::VersionRecord. Its automatic
 // publication can replace only that version, and leaves the rollback version in place.
 struct VersionOrigin {
@@ -60,6 +62,9 @@ class FleetManager {
 
   // Ends background work and makes waiting calls return UNAVAILABLE.
   virtual void Stop() = 0;
+
+  // For the write logs, which keep their own fields of the catalog.
+  virtual CatalogLeader& GetCatalogLeader() = 0;
 
   // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
   // if `index` fails ValidateName, and RESOURCE_EXHAUSTED if its record has no capacity for a

@@ -351,7 +351,7 @@ class GrpcSession final : public Http2Session {
 
   absl::Status ReadMessages(Stream& stream, std::string_view bytes) {
     const size_t max_bytes =
-        stream.is_public ? kMaxPublicRequestBytes : connection_.options().limits.max_message_bytes;
+        stream.is_public ? kMaxPublicRequestBytes : connection_.GetMaxRequestBytes(stream.roles);
     const size_t max_call_bytes = stream.is_client_streaming ? kMaxClientStreamBytes : max_bytes;
     stream.received_bytes += bytes.size();
     if (stream.received_bytes > kGrpcPrefixBytes + max_call_bytes) {

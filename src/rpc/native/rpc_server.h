@@ -73,6 +73,10 @@ struct RpcServerOptions {
   size_t max_calls_per_connection = 16384;
   // For the incomplete requests of each role; further ones fail with RESOURCE_EXHAUSTED.
   size_t max_buffer_bytes = size_t{128} << 20;
+  // If positive, it replaces `limits.max_message_bytes` for the requests of `write_role`, whose
+  // `max_buffer_bytes` grows in proportion.
+  size_t max_write_request_bytes = 0;
+  Role write_role = Role::kWrite;
   // A connection that has not presented a valid token by then is closed.
   Duration handshake_timeout = std::chrono::seconds(5);
   // A connection is closed after one to two such periods without input. Idle channels send pings.

@@ -39,7 +39,7 @@ struct ServerState {
   // The authenticated connections without the cluster token.
   std::atomic<size_t> client_count = 0;
   // The bytes of incomplete requests, by Role.
-  std::array<std::atomic<size_t>, 3> buffered_bytes{};
+  std::array<std::atomic<size_t>, kRoleCount> buffered_bytes{};
 };
 
 class ServerSession : public Connection {
@@ -66,6 +66,7 @@ class ServerSession : public Connection {
   const RpcServerOptions& options() const { return server_->options; }
   asio::io_context& context() const { return *server_->threads[thread_index_].context; }
   absl::StatusOr<RoleSet> Authenticate(std::string_view token);
+  size_t GetMaxRequestBytes(RoleSet roles) const;
   // Changes the size of an incomplete request from `charged_bytes` to `byte_count`. Returns
   // RESOURCE_EXHAUSTED if that is not 0 and the requests of `roles` exceed `max_buffer_bytes`.
   absl::Status ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes);

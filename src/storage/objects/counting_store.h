@@ -34,6 +34,14 @@ class CountingStore : public ObjectStore {
     return store_.Create(key);
   }
   absl::StatusOr<std::string> Read(std::string_view key) override { return store_.Read(key); }
+  absl::Status WriteIfAbsent(std::string_view key, std::string_view bytes) override {
+    return store_.WriteIfAbsent(key, bytes);
+  }
+  absl::StatusOr<std::vector<ObjectInfo>> ListAfter(std::string_view prefix,
+                                                    std::string_view after_key,
+                                                    size_t max_count) override {
+    return store_.ListAfter(prefix, after_key, max_count);
+  }
   bool is_remote() const override { return store_.is_remote(); }
   uint64_t max_object_bytes() const override { return store_.max_object_bytes(); }
   absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {

@@ -1,10 +1,12 @@
 #include "storage/objects/durable_file_writer.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
+#include <set>
 #include <string_view>
 #include <system_error>
 #include <utility>
@@ -20,6 +22,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
 absl::Status MakeErrnoStatus(std::string_view operation, const fs::path& path) {
   const std::error_code error(errno, std::generic_category());
   return absl::UnavailableError(
@@ -34,11 +38,13 @@ absl::Status SyncDirectory(const fs::path& directory) {
 
 class DurableFileWriter final : public ObjectWriter {
  public:
-  DurableFileWriter(fs::path root, fs::path path, fs::path temporary_path, FileDescriptor file)
+  DurableFileWriter(fs::path root, fs::path path, fs::path temporary_path, FileDescriptor file,
+                    bool may_replace)
       : root_(std::move(root)),
         path_(std::move(path)),
         temporary_path_(std::move(temporary_path)),
-        file_(std::move(file)) {}
+        file_(std::move(file)),
+        may_replace_(may_replace) {}
 
   ~DurableFileWriter() override { unlink(temporary_path_.c_str()); }
 
@@ -53,7 +59,13 @@ class DurableFileWriter final : public ObjectWriter {
 
   absl::Status Commit() override {
     if (fsync(file_.get()) != 0) return MakeErrnoStatus("sync", path_);
-    if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+    if (!may_replace_) {
+      // NFS has no RENAME_NOREPLACE.
+      if (link(temporary_path_.c_str(), path_.c_str()) != 0) {
+        return errno == EEXIST ? absl::AlreadyExistsError(path_.string() + " exists")
+                               : MakeErrnoStatus("link a temporary file to", path_);
+      }
+    } else if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
       return MakeErrnoStatus("rename a temporary file to", path_);
     }
     // Another process may have created an ancestor and not have synced it yet.
@@ -68,20 +80,59 @@ class DurableFileWriter final : public ObjectWriter {
   const fs::path path_;
   const fs::path temporary_path_;
   const FileDescriptor file_;
+  const bool may_replace_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ObjectWriter>> CreateDurableFile(const fs::path& root,
-                                                                const fs::path& path) {
+                                                                const fs::path& path,
+                                                                bool may_replace) {
   fs::path temporary_path = path;
-  temporary_path += absl::StrCat(".", absl::Hex(GenerateRandomId()), ".tmp");
+  temporary_path += absl::StrCat(".", absl::Hex(GenerateRandomId()), kTemporarySuffix);
   std::error_code ignored;  // `open` reports the failure.
   fs::create_directories(path.parent_path(), ignored);
   FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
   if (file.get() < 0) return MakeErrnoStatus("create", path);
-  return std::make_unique<DurableFileWriter>(root, path, std::move(temporary_path),
-                                             std::move(file));
+  return std::make_unique<DurableFileWriter>(root, path, std::move(temporary_path), std::move(file),
+                                             may_replace);
+}
+
+absl::StatusOr<std::vector<ObjectInfo>> ListDurableFiles(const fs::path& root,
+                                                         const std::string& prefix,
+                                                         std::string_view after_key,
+                                                         size_t max_count) {
+  std::set<std::string> keys;
+  std::error_code error;
+  for (fs::directory_iterator entry(root / prefix, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::string key = absl::StrCat(prefix, "/", entry->path().filename().string());
+    if (!key.ends_with(kTemporarySuffix) && (key > after_key || after_key.starts_with(key + "/"))) {
+      keys.insert(std::move(key));
+    }
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return absl::UnavailableError(
+        absl::StrCat("cannot list ", (root / prefix).string(), ": ", error.message()));
+  }
+  std::vector<ObjectInfo> objects;
+  for (const std::string& key : keys) {
+    struct stat status{};
+    if (stat((root / key).c_str(), &status) != 0) {
+      if (errno == ENOENT) continue;
+      return MakeErrnoStatus("stat", root / key);
+    }
+    if (S_ISDIR(status.st_mode)) {
+      ASSIGN_OR_RETURN(const auto files,
+                       ListDurableFiles(root, key, after_key, max_count - objects.size()));
+      objects.insert(objects.end(), files.begin(), files.end());
+    } else {
+      objects.push_back({key, static_cast<uint64_t>(status.st_size)});
+    }
+    if (objects.size() >= max_count) break;
+  }
+  if (!objects.empty()) RETURN_IF_ERROR(SyncDirectory(root / prefix));
+  return objects;
 }
 
 }  // namespace flashvec

@@ -18,7 +18,7 @@
 #include <arrow/result.h>
 
 #include "storage/objects/durable_file_writer.h"
-#include "storage/objects/s3_deleter.h"
+#include "storage/objects/s3_client.h"
 #include "storage/objects/s3_filesystem.h"
 #include "util/status_macros.h"
 
@@ -100,7 +100,7 @@ class ArrowStore : public ObjectStore {
       if (!info.IsFile()) continue;
       objects.push_back({info.path().substr(root_.size() + 1), static_cast<uint64_t>(info.size())});
     }
-    RETURN_IF_ERROR(objects.empty() ? VerifyClusterId() : CheckOwnership());
+    RETURN_IF_ERROR(CheckListing(objects.empty()));
     std::ranges::sort(objects, {}, &ObjectInfo::key);
     return objects;
   }
@@ -156,6 +156,11 @@ class ArrowStore : public ObjectStore {
     return GetPath(key);
   }
 
+  // An empty listing may be that of an unmounted directory or of another bucket.
+  absl::Status CheckListing(bool is_empty) {
+    return is_empty ? VerifyClusterId() : CheckOwnership();
+  }
+
  private:
   absl::Status VerifyClusterId() {
     const uint64_t required_id = required_cluster_id();
@@ -199,6 +204,23 @@ class DirectoryStore final : public ArrowStore {
   absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
     ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
     return CreateDurableFile(root(), path);
+  }
+
+  absl::Status WriteIfAbsent(std::string_view key, std::string_view bytes) override {
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
+    ASSIGN_OR_RETURN(const auto writer, CreateDurableFile(root(), path, /*may_replace=*/false));
+    RETURN_IF_ERROR(writer->Append(bytes));
+    return writer->Commit();
+  }
+
+  absl::StatusOr<std::vector<ObjectInfo>> ListAfter(std::string_view prefix,
+                                                    std::string_view after_key,
+                                                    size_t max_count) override {
+    RETURN_IF_ERROR(ValidateKey(prefix));
+    ASSIGN_OR_RETURN(auto objects,
+                     ListDurableFiles(root(), std::string(prefix), after_key, max_count));
+    RETURN_IF_ERROR(CheckListing(objects.empty()));
+    return objects;
   }
 
   absl::Status CreateDirectory() override { return ToUnavailable(filesystem().CreateDir(root())); }
@@ -265,7 +287,7 @@ class S3Store final : public ArrowStore {
   S3Store(const std::shared_ptr<arrow::fs::FileSystem>& filesystem, std::string root,
           uint64_t max_object_bytes)
       : ArrowStore(filesystem, std::move(root), filesystem),
-        deleter_(*filesystem),
+        client_(*filesystem),
         max_object_bytes_(max_object_bytes) {}
 
   absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
@@ -275,20 +297,36 @@ class S3Store final : public ArrowStore {
     return std::make_unique<S3ObjectWriter>(*std::move(stream), max_object_bytes_);
   }
 
+  absl::Status WriteIfAbsent(std::string_view key, std::string_view bytes) override {
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
+    return client_.PutObjectIfAbsent(path, bytes);
+  }
+
+  absl::StatusOr<std::vector<ObjectInfo>> ListAfter(std::string_view prefix,
+                                                    std::string_view after_key,
+                                                    size_t max_count) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
+    ASSIGN_OR_RETURN(auto objects,
+                     client_.ListObjects(path, absl::StrCat(root(), "/", after_key), max_count));
+    RETURN_IF_ERROR(CheckListing(objects.empty()));
+    for (ObjectInfo& object : objects) object.key.erase(0, root().size() + 1);
+    return objects;
+  }
+
   absl::Status DeleteAll(std::string_view prefix) override {
     ASSIGN_OR_RETURN(const std::string path, GetWritablePath(prefix));
-    return deleter_.DeletePrefix(path);
+    return client_.DeletePrefix(path);
   }
 
   absl::Status Delete(std::string_view key) override {
     ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
-    return deleter_.DeleteObject(path);
+    return client_.DeleteObject(path);
   }
 
   uint64_t max_object_bytes() const override { return max_object_bytes_; }
 
  private:
-  const S3Deleter deleter_;
+  const S3Client client_;
   const uint64_t max_object_bytes_;
 };
 

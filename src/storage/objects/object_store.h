@@ -82,6 +82,11 @@ class ObjectStore {
   // The object replaces any other with its key when it is committed.
   virtual absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) = 0;
 
+  // Like Write, but returns ALREADY_EXISTS instead of replacing an object, which may also be one
+  // that an earlier attempt of this call has created. After UNAVAILABLE, the object may still
+  // appear at any time. Some S3 services ignore the condition.
+  virtual absl::Status WriteIfAbsent(std::string_view key, std::string_view bytes) = 0;
+
   // One request. Returns DATA_LOSS if the object ends before the range starts. If it ends inside
   // the range, the result is DATA_LOSS or, since Arrow does not report a short S3 response, is
   // padded with zeros: verify a checksum, as ReadObjectRef does.
@@ -93,6 +98,13 @@ class ObjectStore {
   // Every object below `prefix`, which is a key or empty, sorted by key. In a directory, this
   // includes the temporary files of unfinished writes.
   virtual absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) = 0;
+
+  // The first `max_count` committed objects below the key `prefix` that sort after `after_key`.
+  // Each component of the keys below `prefix` must have a fixed length. The objects survive a power
+  // loss, even if their writer has crashed.
+  virtual absl::StatusOr<std::vector<ObjectInfo>> ListAfter(std::string_view prefix,
+                                                            std::string_view after_key,
+                                                            size_t max_count) = 0;
 
   // Deleting a missing object succeeds.
   virtual absl::Status Delete(std::string_view key) = 0;

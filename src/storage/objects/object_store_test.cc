@@ -61,6 +61,45 @@ TEST_P(ObjectStoreTest, ReadsWholeObjectsAndRanges) {
   EXPECT_EQ(store_->Read("empty").value(), "");
 }
 
+TEST_P(ObjectStoreTest, OneOfConcurrentConditionalWritesSucceeds) {
+  for (const std::string key : {"a/0", "a/1", "a/2", "a/3"}) {
+    std::vector<absl::Status> results(8);
+    {
+      std::vector<std::jthread> threads;
+      threads.reserve(results.size());
+      for (size_t i = 0; i < results.size(); ++i) {
+        threads.emplace_back(
+            [&, i] { results[i] = store_->WriteIfAbsent(key, std::to_string(i)); });
+      }
+    }
+    ASSERT_OK_AND_ASSIGN(const std::string winner, store_->Read(key));
+    for (size_t i = 0; i < results.size(); ++i) {
+      EXPECT_EQ(results[i].code(),
+                std::to_string(i) == winner ? StatusCode::kOk : StatusCode::kAlreadyExists);
+    }
+  }
+  EXPECT_THAT(ListKeys(*store_, "a"), ElementsAre("a/0", "a/1", "a/2", "a/3"));
+}
+
+TEST_P(ObjectStoreTest, ListsTheObjectsAfterAKey) {
+  const auto find_key = [&](std::string_view after_key) {
+    const std::vector<ObjectInfo> objects = store_->ListAfter("a", after_key, 1).value();
+    return objects.empty() ? "none" : objects.back().key;
+  };
+  EXPECT_EQ(find_key(""), "none");
+  for (const char* key : {"a/1/5", "a/1/7", "a/3/2", "ab/0", "b/0"}) {
+    ASSERT_OK(store_->WriteIfAbsent(key, "123"));
+  }
+  ASSERT_OK_AND_ASSIGN(const auto uncommitted, store_->Create("a/0/0"));
+  EXPECT_EQ(find_key(""), "a/1/5");
+  EXPECT_EQ(find_key("a/1/5"), "a/1/7");
+  EXPECT_EQ(find_key("a/1/7"), "a/3/2");
+  EXPECT_EQ(find_key("a/2/9"), "a/3/2");
+  EXPECT_EQ(find_key("a/3/2"), "none");
+  EXPECT_THAT(store_->ListAfter("a", "a/1/6", 5).value(),
+              ElementsAre(::testing::FieldsAre("a/1/7", 3), ::testing::FieldsAre("a/3/2", 3)));
+}
+
 TEST_P(ObjectStoreTest, DistinguishesMissingFromTruncated) {
   ASSERT_OK(store_->Write("short", "0123"));
   EXPECT_THAT(store_->Read("missing"), IsError(StatusCode::kNotFound, "missing"));

@@ -1,9 +1,11 @@
-#include "storage/objects/s3_deleter.h"
+#include "storage/objects/s3_client.h"
 
 #include <memory>
+#include <sstream>
 #include <string>
 #include <utility>
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <arrow/filesystem/s3fs.h>
@@ -13,6 +15,7 @@
 #include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
+#include <aws/s3/model/PutObjectRequest.h>
 
 #include "util/status_macros.h"
 
@@ -69,6 +72,11 @@ std::unique_ptr<Aws::S3::S3Client> CreateClient(const arrow::fs::S3Options& opti
   config.caFile = options.tls_ca_file_path;
   config.connectTimeoutMs = static_cast<int64_t>(1000 * options.connect_timeout);
   config.requestTimeoutMs = static_cast<int64_t>(1000 * options.request_timeout);
+  // Otherwise the SDK sends each body in a chunked encoding that several S3 services lack.
+  config.checksumConfig.requestChecksumCalculation =
+      Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
+  // It would cost each write a round trip.
+  config.disableExpectHeader = true;
   config.retryStrategy = std::make_shared<RetryStrategyAdapter>(options.retry_strategy);
   return std::make_unique<Aws::S3::S3Client>(options.credentials_provider, nullptr, config);
 }
@@ -95,6 +103,23 @@ absl::Status DeleteObjects(const Aws::S3::S3Client& client, const std::string& b
                                              errors.front().GetMessage()));
 }
 
+// `visit` returns whether it needs the next page.
+absl::Status VisitPages(
+    const Aws::S3::S3Client& client, model::ListObjectsV2Request request,
+    absl::FunctionRef<absl::StatusOr<bool>(const Aws::Vector<model::Object>&)> visit) {
+  while (true) {
+    const model::ListObjectsV2Outcome page = client.ListObjectsV2(request);
+    if (!page.IsSuccess()) {
+      return absl::UnavailableError(absl::StrCat("cannot list ", request.GetBucket(), "/",
+                                                 request.GetPrefix(), ": ",
+                                                 page.GetError().GetMessage()));
+    }
+    ASSIGN_OR_RETURN(const bool needs_next_page, visit(page.GetResult().GetContents()));
+    if (!needs_next_page || !page.GetResult().GetIsTruncated()) return absl::OkStatus();
+    request.SetContinuationToken(page.GetResult().GetNextContinuationToken());
+  }
+}
+
 // Returns the bucket and the key.
 std::pair<std::string, std::string> SplitPath(std::string_view path) {
   return absl::StrSplit(path, absl::MaxSplits('/', 1));
@@ -102,10 +127,52 @@ std::pair<std::string, std::string> SplitPath(std::string_view path) {
 
 }  // namespace
 
-S3Deleter::S3Deleter(const arrow::fs::FileSystem& filesystem)
+S3Client::S3Client(const arrow::fs::FileSystem& filesystem)
     : client_(CreateClient(dynamic_cast<const arrow::fs::S3FileSystem&>(filesystem).options())) {}
 
-absl::Status S3Deleter::DeleteObject(std::string_view path) const {
+absl::Status S3Client::PutObjectIfAbsent(std::string_view path, std::string_view bytes) const {
+  using Aws::Utils::HashingUtils;
+  const auto [bucket, key] = SplitPath(path);
+  const auto body = std::make_shared<std::stringstream>(std::string(bytes));
+  model::PutObjectRequest request;
+  request.WithBucket(bucket).WithKey(key).WithIfNoneMatch("*");
+  request.SetContentMD5(HashingUtils::Base64Encode(HashingUtils::CalculateMD5(*body)));
+  request.SetBody(body);
+  const model::PutObjectOutcome outcome = client_->PutObject(request);
+  if (outcome.IsSuccess()) return absl::OkStatus();
+  const std::string message =
+      absl::StrCat("cannot create object ", key, ": ", outcome.GetError().GetMessage());
+  switch (outcome.GetError().GetResponseCode()) {
+    case Aws::Http::HttpResponseCode::PRECONDITION_FAILED:
+      return absl::AlreadyExistsError(message);
+    case Aws::Http::HttpResponseCode::NOT_IMPLEMENTED:
+      return absl::FailedPreconditionError(message + "; the service must support If-None-Match");
+    default:
+      return absl::UnavailableError(message);
+  }
+}
+
+absl::StatusOr<std::vector<ObjectInfo>> S3Client::ListObjects(std::string_view path,
+                                                              std::string_view after_path,
+                                                              size_t max_count) const {
+  const auto [bucket, prefix] = SplitPath(path);
+  model::ListObjectsV2Request request;
+  request.WithBucket(bucket).WithPrefix(prefix + "/").WithMaxKeys(static_cast<int>(max_count));
+  if (after_path > path) request.SetStartAfter(SplitPath(after_path).second);
+  std::vector<ObjectInfo> result;
+  RETURN_IF_ERROR(VisitPages(*client_, request, [&](const auto& objects) -> absl::StatusOr<bool> {
+    for (const model::Object& object : objects) {
+      // Tools that copy a directory to a bucket may write directory markers.
+      if (object.GetKey().ends_with('/') || result.size() == max_count) continue;
+      result.push_back(
+          {absl::StrCat(bucket, "/", object.GetKey()), static_cast<uint64_t>(object.GetSize())});
+    }
+    return result.size() < max_count;
+  }));
+  return result;
+}
+
+absl::Status S3Client::DeleteObject(std::string_view path) const {
   const auto [bucket, key] = SplitPath(path);
   const model::DeleteObjectOutcome outcome =
       client_->DeleteObject(model::DeleteObjectRequest().WithBucket(bucket).WithKey(key));
@@ -117,20 +184,14 @@ absl::Status S3Deleter::DeleteObject(std::string_view path) const {
       absl::StrCat("cannot delete object ", key, ": ", outcome.GetError().GetMessage()));
 }
 
-absl::Status S3Deleter::DeletePrefix(std::string_view path) const {
+absl::Status S3Client::DeletePrefix(std::string_view path) const {
   const auto [bucket, prefix] = SplitPath(path);
   model::ListObjectsV2Request request;
   request.WithBucket(bucket).WithPrefix(prefix + "/").WithMaxKeys(kMaxKeysPerDeletion);
-  while (true) {
-    const model::ListObjectsV2Outcome page = client_->ListObjectsV2(request);
-    if (!page.IsSuccess()) {
-      return absl::UnavailableError(
-          absl::StrCat("cannot list ", path, ": ", page.GetError().GetMessage()));
-    }
-    RETURN_IF_ERROR(DeleteObjects(*client_, bucket, page.GetResult().GetContents()));
-    if (!page.GetResult().GetIsTruncated()) return absl::OkStatus();
-    request.SetContinuationToken(page.GetResult().GetNextContinuationToken());
-  }
+  return VisitPages(*client_, request, [&](const auto& objects) -> absl::StatusOr<bool> {
+    RETURN_IF_ERROR(DeleteObjects(*client_, bucket, objects));
+    return true;
+  });
 }
 
 }  // namespace flashvec

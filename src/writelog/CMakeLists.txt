@@ -1,0 +1,1 @@
+flashvec_add_module(writelog flashvec_catalog)

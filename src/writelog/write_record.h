@@ -1,0 +1,55 @@
+// What a record of the write log means for one version. Nodes and builds share this definition.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "flashvec/internal/manifest.pb.h"
+#include "flashvec/internal/write_log.pb.h"
+#include "index/metric.h"
+
+namespace flashvec {
+
+struct WriteSchema {
+  struct Attribute {
+    std::string name;
+    // A result of GetKeyTypeName. Empty accepts every type.
+    std::string type_name;
+  };
+
+  std::string model_tag;
+  Metric metric = kL2;
+  uint32_t dimension = 0;
+  std::vector<Attribute> attributes;
+};
+
+WriteSchema GetWriteSchema(const pb::VersionManifest& manifest);
+
+struct ProjectedWrite {
+  uint64_t revision = 0;
+  // WRITE_KIND_NONE, without ids, if the record does not affect the version.
+  pb::WriteKind kind = pb::WRITE_KIND_NONE;
+  // Distinct.
+  std::vector<uint64_t> ids;
+  bool has_signed_ids = false;
+  // For an upsert: [ids.size(), dimension], as written. CanonicalizeVector accepts each row.
+  std::vector<float> vectors;
+  // Ascending indices into WriteSchema::attributes: all for an upsert, and those set by an update.
+  std::vector<uint32_t> columns;
+  // For each id, one key for each of `columns`; see ConsumeKey.
+  std::string tuples;
+};
+
+// `record` has passed CheckRecord, as has every record of a decoded segment.
+//
+// An upsert of another model tag or dimension only updates attributes. An attribute that `schema`
+// lacks is ignored, and a value of another type is null. A zero vector is omitted under cosine.
+ProjectedWrite ProjectRecord(const pb::WriteRecord& record, const WriteSchema& schema);
+
+// Returns DATA_LOSS unless the fields of `record` have consistent sizes and well-formed keys.
+absl::Status CheckRecord(const pb::WriteRecord& record);
+
+}  // namespace flashvec
