@@ -14,8 +14,6 @@
 
 #include <absl/strings/match.h>
 
-#include "util/hash.h"
-
 namespace flashvec {
 namespace {
 
@@ -28,9 +26,13 @@ std::string ReadFirstLine(const fs::path& path) {
   return line;
 }
 
+bool HaveSameBoot(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
+  return !left.boot_id().empty() && left.boot_id() == right.boot_id();
+}
+
 bool HaveSamePidNamespace(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
-  return !left.boot_id().empty() && left.boot_id() == right.boot_id() &&
-         !left.pid_namespace().empty() && left.pid_namespace() == right.pid_namespace();
+  return HaveSameBoot(left, right) && !left.pid_namespace().empty() &&
+         left.pid_namespace() == right.pid_namespace();
 }
 
 bool HasPidExited(pid_t pid) {
@@ -54,6 +56,11 @@ bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocatio
          left.directory_birth_time_ns() == right.directory_birth_time_ns();
 }
 
+bool HaveSameLock(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
+  return HaveSameBoot(left, right) && HaveSameDirectory(left, right) &&
+         left.directory_device() == right.directory_device();
+}
+
 FileDescriptor LockDirectory(const fs::path& directory) {
   FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (descriptor.get() >= 0 && flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
@@ -65,9 +72,6 @@ pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory) {
   std::error_code ignored_error;
   location.set_boot_id(ReadFirstLine("/proc/sys/kernel/random/boot_id"));
   location.set_pid_namespace(fs::read_symlink("/proc/self/ns/pid", ignored_error).string());
-  if (const std::string machine_id = ReadFirstLine("/etc/machine-id"); !machine_id.empty()) {
-    location.set_machine_id_hash(HashBytes(machine_id));
-  }
   for (const auto& entry : fs::directory_iterator("/sys/class/net", ignored_error)) {
     const fs::path& path = entry.path();
     // 0 is NET_ADDR_PERM.
@@ -93,22 +97,12 @@ bool HasProcessExited(const pb::NodeRecord& node, const pb::ProcessLocation& loc
 
 bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocation& location) {
   const pb::ProcessLocation& old_location = predecessor.location();
-  const bool has_same_directory = HaveSameDirectory(old_location, location);
-  if (old_location.boot_id() == location.boot_id() && !location.boot_id().empty()) {
-    // The predecessor held the directory's lock.
-    if (has_same_directory && old_location.directory_device() == location.directory_device()) {
-      return true;
-    }
+  if (HaveSameLock(old_location, location)) return true;
+  if (HaveSameBoot(old_location, location)) {
     const auto pid = static_cast<pid_t>(predecessor.pid());
     return HaveSamePidNamespace(old_location, location) && (pid == getpid() || HasPidExited(pid));
   }
-  // The machine has rebooted, unless this is another one. All containers of an image can have the
-  // same machine id, so that counts only together with a network device.
-  const bool has_same_machine_id = location.machine_id_hash() != 0 &&
-                                   old_location.machine_id_hash() == location.machine_id_hash() &&
-                                   !old_location.hardware_addresses().empty() &&
-                                   !location.hardware_addresses().empty();
-  return (has_same_directory || has_same_machine_id) &&
+  return HaveSameDirectory(old_location, location) &&
          !HaveDifferentHardware(old_location, location);
 }
 

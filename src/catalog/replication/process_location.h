@@ -17,12 +17,16 @@ pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory);
 // False for a state directory and a copy of its files.
 bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocation& right);
 
+// Whether both processes locked the same state directory in the same boot. They then never ran at
+// the same time.
+bool HaveSameLock(const pb::ProcessLocation& left, const pb::ProcessLocation& right);
+
 // Whether the process of `node` ran in the PID namespace of the caller's `location`, and has
 // exited.
 bool HasProcessExited(const pb::NodeRecord& node, const pb::ProcessLocation& location);
 
-// Whether the calling process, which is at `location`, can establish that the earlier process of
-// `predecessor` has stopped.
+// Whether the calling process, which is at `location`, has evidence that the earlier process of
+// `predecessor` has stopped. A block-level clone can have the same evidence as a rebooted machine.
 bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocation& location);
 
 }  // namespace flashvec

@@ -11,7 +11,6 @@ pb::NodeRecord CreatePredecessor() {
   pb::NodeRecord predecessor;
   pb::ProcessLocation& location = *predecessor.mutable_location();
   location.set_boot_id("first");
-  location.set_machine_id_hash(1);
   location.add_hardware_addresses("a");
   location.set_directory_inode(2);
   location.set_directory_birth_time_ns(3);
@@ -25,8 +24,8 @@ TEST(ProcessLocationTest, DistinguishesARebootFromAnotherMachine) {
     location.set_boot_id("second");
     location.set_directory_device(7);
     if (!has_same_directory) location.set_directory_birth_time_ns(4);
-    EXPECT_TRUE(HasProcessStopped(predecessor, location));
-    // A clone of the disk has the machine id too.
+    EXPECT_EQ(HasProcessStopped(predecessor, location), has_same_directory);
+    EXPECT_FALSE(HaveSameLock(predecessor.location(), location));
     location.set_hardware_addresses(0, "b");
     EXPECT_FALSE(HasProcessStopped(predecessor, location));
     // A container has only its volume.
