@@ -189,6 +189,24 @@ void CentroidBlock::AppendTo(std::string& bytes) const {
   AppendArray(std::span(data_).first(BlockLayout(size_, dimension_, is_quantized_).end), bytes);
 }
 
+Matrix CentroidBlock::DecodeCentroids() const {
+  const BlockLayout layout(size_, dimension_, is_quantized_);
+  const auto* packed_codes = reinterpret_cast<const uint8_t*>(data_.data() + layout.codes);
+  Matrix centroids(size_, dimension_);
+  for (size_t cell = 0; cell < size_; ++cell) {
+    for (size_t i = 0; i < dimension_; ++i) {
+      if (!is_quantized_) {
+        centroids.row(cell)[i] = data_[i * size_ + cell];
+        continue;
+      }
+      const size_t word = i / kComponentsPerWord * size_ + cell;
+      const auto code = static_cast<float>((packed_codes[4 * word + i % 4] >> (i & 4)) & 15);
+      centroids.row(cell)[i] = data_[i] + (code - 7.5F) * data_[layout.scales + cell];
+    }
+  }
+  return centroids;
+}
+
 void CentroidBlock::Score(PairFunction function, std::span<const float> query,
                           RoundedQuery& rounded, float* scores,
                           const CentroidBlock* prefetch_block) const {

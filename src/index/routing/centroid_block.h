@@ -56,6 +56,9 @@ class CentroidBlock {
   // The heap memory, all of which Score reads.
   size_t GetDataBytes() const { return data_.size() * sizeof(float); }
 
+  // Returns the centroids as they are stored, [size(), dimension].
+  Matrix DecodeCentroids() const;
+
   // Writes the score of each cell to `scores`, which has room for size() + kScorePadding values.
   // Bit-identical on every CPU model. Meanwhile loads `prefetch_block`, if not null, into the CPU
   // cache. Calls with the same `function` and `query` may share `rounded`.
