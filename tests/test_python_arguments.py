@@ -1,5 +1,7 @@
 """The conversion of id lists and filter values, which needs no cluster."""
 
+import cProfile
+import pstats
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,6 +11,7 @@ import pytest
 from flashvec import InvalidArgumentError
 from flashvec._filters import convert_filter
 from flashvec._messages import convert_ids, create_request_encoder
+from flashvec.v1.search_pb2 import AttributeValue
 
 
 class DataFrameStub:
@@ -135,3 +138,46 @@ def test_oversized_search_is_an_invalid_argument(dimension, id_count):
     encode_request = create_request_encoder("items", 1, exclude_ids=np.arange(id_count))
     with pytest.raises(InvalidArgumentError, match=f"dimension {dimension}"):
         encode_request(np.ones(dimension, np.float32))
+
+
+INTEGERS = [
+    0,
+    *(sign * 2**bits - offset for sign in (1, -1) for bits in range(63) for offset in (0, 1)),
+    2**63 - 1,
+    -(2**63),
+]
+STRINGS = ["", "a", "\0", "größe", "a" * 126, "b" * 128, "語" * 6000]
+
+
+@pytest.mark.parametrize(
+    "convert", [list, tuple, pa.array, lambda values: np.array(values, object)]
+)
+@pytest.mark.parametrize(
+    ("field", "values"),
+    [("int_value", INTEGERS), ("string_value", STRINGS), ("bool_value", [True, False]), ("", [])],
+)
+def test_filter_values_are_encoded_exactly(convert, field, values):
+    (condition,) = convert_filter({"seller": {"$nin": convert(values)}}).conditions
+    assert list(condition.values) == [AttributeValue(**{field: value}) for value in values]
+
+
+@pytest.mark.parametrize("values", [[1, 2**63], np.array([2**63], np.uint64), pa.array([1, None])])
+def test_filter_values_outside_int64_are_refused(values):
+    with pytest.raises(InvalidArgumentError, match="signed 64-bit integer"):
+        convert_filter({"seller": {"$in": values}})
+
+
+@pytest.mark.parametrize(
+    ("convert", "values"),
+    [
+        (convert_ids, list(range(4000))),
+        (convert_ids, set(np.arange(4000))),
+        (convert_ids, pa.array(range(4000))),
+        (convert_filter, {"seller": {"$nin": list(range(4000))}}),
+        (convert_filter, {"seller": {"$nin": list(map(str, range(4000)))}}),
+    ],
+)
+def test_long_lists_need_no_python_call_for_each_value(convert, values):
+    with cProfile.Profile() as profile:
+        convert(values)
+    assert pstats.Stats(profile).total_calls < 1000

@@ -5,6 +5,7 @@ import contextlib
 import os
 import socket
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -118,6 +119,27 @@ def test_each_error_has_its_type(cluster, arguments, error_type, message):
     defaults = {"index": "items", "query": VECTORS[0], "k": 10, "timeout": TIMEOUT}
     with pytest.raises(error_type, match=message):
         cluster.connect().search(**(defaults | arguments))
+
+
+def test_timeout_includes_the_conversion_of_the_arguments(cluster):
+    def generate_ids_slowly():
+        time.sleep(0.6)
+        yield 7
+
+    with pytest.raises(flashvec.DeadlineExceededError, match="before the request"):
+        cluster.connect().search(
+            "items", VECTORS[0], 10, exclude_ids=generate_ids_slowly(), timeout=0.5
+        )
+
+
+def test_task_that_resumes_after_its_deadline_gets_no_answer(cluster):
+    async def search_on_stalled_loop():
+        async with flashvec.AsyncClient.from_config(cluster.config_path) as client:
+            asyncio.get_running_loop().call_soon(time.sleep, 0.6)
+            await client.search("items", VECTORS[0], 10, timeout=0.5)
+
+    with pytest.raises(flashvec.DeadlineExceededError):
+        asyncio.run(search_on_stalled_loop())
 
 
 def test_grpc_call_near_its_deadline_has_an_answer_or_an_error(cluster):

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from typing import Self, Unpack
 
 import numpy.typing as npt
@@ -13,7 +14,13 @@ from flashvec._base_client import (
     check_concurrency,
 )
 from flashvec._errors import FlashvecError
-from flashvec._messages import SearchOptions, SearchResult, convert_queries, create_request_encoder
+from flashvec._messages import (
+    SearchOptions,
+    SearchResult,
+    check_deadline,
+    convert_queries,
+    create_request_encoder,
+)
 from flashvec._native import CompletionQueue, Outcome
 
 
@@ -24,9 +31,12 @@ class AsyncClient(BaseClient):
         self, index: str, query: npt.ArrayLike, k: int, **options: Unpack[SearchOptions]
     ) -> SearchResult:
         """See Client.search."""
+        start_time = time.monotonic()
         vector = convert_queries(query, axis_count=1)
         encode_request = create_request_encoder(index, k, **options)
-        return await self._run_request(encode_request(vector))
+        result = await self._run_request(encode_request(vector, start_time))
+        check_deadline(options, start_time)
+        return result
 
     async def search_batch(
         self,

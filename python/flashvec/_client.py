@@ -15,7 +15,13 @@ from flashvec._base_client import (
     check_concurrency,
 )
 from flashvec._errors import FlashvecError
-from flashvec._messages import SearchOptions, SearchResult, convert_queries, create_request_encoder
+from flashvec._messages import (
+    SearchOptions,
+    SearchResult,
+    check_deadline,
+    convert_queries,
+    create_request_encoder,
+)
 from flashvec._native import CompletionQueue, Outcome
 
 
@@ -32,9 +38,12 @@ class Client(BaseClient):
 
         `query` has shape (dimension,) and any real dtype. SearchOptions describes `options`.
         """
+        start_time = time.monotonic()
         vector = convert_queries(query, axis_count=1)
         encode_request = create_request_encoder(index, k, **options)
-        return self._run_requests([encode_request(vector)], concurrency=1)[0]
+        (result,) = self._run_requests([encode_request(vector, start_time)], concurrency=1)
+        check_deadline(options, start_time)
+        return result
 
     def search_batch(
         self,
@@ -47,8 +56,8 @@ class Client(BaseClient):
     ) -> list[SearchResult]:
         """Is like `search` for each row of `queries`, `concurrency` at a time.
 
-        `timeout` applies to each query, and each answer names its own version. Raises the error of
-        the first row that fails, without sending the rest.
+        `timeout` applies to each query from when it is sent, and each answer names its own version.
+        Raises the error of the first row that fails, without sending the rest.
         """
         check_concurrency(concurrency)
         vectors = convert_queries(queries, axis_count=2)

@@ -1,10 +1,16 @@
 """Reads an argument that is a collection of scalars."""
 
+import array
+import contextlib
+import math
 import re
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
+
+Column = npt.NDArray[Any] | list[Any]
 
 _ITEM_ID_NAME = re.compile(r"(item_?)?ids?|skus?", re.IGNORECASE)
 _OTHER_ID_NAME = re.compile(r"\w+(_id|Id|ID)s?|items?")
@@ -13,8 +19,25 @@ _REQUEST_NAME = re.compile(r"user|query|request|session", re.IGNORECASE)
 _COUNT_NAMES = ("count", "proportion")
 
 
-def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
-    """Returns the elements of `values`, or the rows of a table with one column.
+def _is_integer_type(value_type: type) -> bool:
+    return issubclass(value_type, int | np.integer) and value_type not in (bool, np.timedelta64)
+
+
+def pack_integers(values: list[Any]) -> Column:
+    """Returns an array if all of `values` are integers of one 64-bit type, or else `values`."""
+    value_types = set(map(type, values))
+    if not all(map(_is_integer_type, value_types)):
+        return values
+    # Unlike NumPy, `array` neither wraps a value around nor converts it to float64.
+    for type_code in "qQ":
+        with contextlib.suppress(OverflowError):
+            return np.asarray(array.array(type_code, values))
+    return values
+
+
+def read_column(name: str, values: Iterable[Any]) -> Column:
+    """Returns the elements of `values`, or the rows of a table with one column. Integers and arrays
+    of booleans become a one-dimensional array where possible, and everything else a list.
 
     Raises TypeError, with `name` as the parameter, for text, bytes, a mapping or several columns.
     """
@@ -22,13 +45,21 @@ def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
     if is_byte_view or isinstance(values, str | bytes | bytearray | Mapping):
         raise TypeError(f"{name} has type {type(values).__name__}; expected a list or an array")
     shape: tuple[int, ...] = getattr(values, "shape", ())
-    if len(shape) != 2:
-        # A pyarrow array yields its own scalars.
-        return list(values.to_pylist() if hasattr(values, "to_pylist") else values)
-    # Iterating over a table yields its column labels or its columns.
-    if shape[1] != 1:
-        raise TypeError(f"{name} has {shape[1]} columns; select one")
-    return list(np.asarray(values).ravel())
+    if (column_count := math.prod(shape[1:])) != 1:
+        raise TypeError(f"{name} has {column_count} columns; select one")
+    if isinstance(values, np.ndarray) and np.any(getattr(values, "mask", False)):
+        raise TypeError(f"{name} has masked values")
+    if hasattr(values, "__array__") or len(shape) > 1:
+        column = np.asarray(values).ravel()
+        if column.dtype.kind in "biu":
+            return column
+        if column.dtype.kind in "OU":
+            return pack_integers(column.tolist())
+        # Iterating over a table yields its column labels or its columns.
+        if len(shape) > 1:
+            return list(column)
+    # NumPy converts integers beside a null to float64. A pyarrow array yields its own scalars.
+    return pack_integers(list(values.to_pylist() if hasattr(values, "to_pylist") else values))
 
 
 def _is_id_name(name: str) -> bool:

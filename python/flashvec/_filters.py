@@ -1,13 +1,16 @@
-"""Converts a filter such as {"price": {"$lt": 50}} to the fields of a Filter message."""
+"""Converts a filter such as {"price": {"$lt": 50}} to a Filter message."""
 
+import functools
 import numbers
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 
-from flashvec._columns import list_column_values
+from flashvec._columns import Column, read_column
 from flashvec._errors import InvalidArgumentError
+from flashvec.v1 import search_pb2
 
 Filter = Mapping[str, Any]
 
@@ -15,9 +18,11 @@ _OPERATORS = ("$eq", "$ne", "$in", "$nin", "$lt", "$lte", "$gt", "$gte")
 # The nodes check the exact limits. These keep a request below the size that the transport refuses.
 _MAX_VALUE_COUNT = 4096
 MAX_FILTER_BYTES = 128 << 10
+_VARINT_SHIFTS = np.arange(0, 64, 7, dtype=np.uint64)
+_VARINT_CONTINUATION_BIT = 0x80
 
 
-def _convert_value(attribute: str, value: object) -> dict[str, object]:
+def _convert_value(attribute: str, value: object) -> dict[str, Any]:
     # NumPy converts these to integers whose unit may not be the attribute's.
     is_time = isinstance(value, np.datetime64 | np.timedelta64)
     if isinstance(value, np.generic) and not is_time:
@@ -36,41 +41,76 @@ def _convert_value(attribute: str, value: object) -> dict[str, object]:
     )
 
 
-def _convert_condition(attribute: str, operator: str, operand: object) -> dict[str, object]:
+def _encode_value(**value: Any) -> bytes:
+    return bytes(search_pb2.FilterCondition(values=[value]).SerializeToString())
+
+
+def _encode_integers(values: npt.NDArray[np.int64]) -> bytes:
+    """Returns serialized `FilterCondition.values`, with each varint padded to its maximum size."""
+    zigzag_values = ((values << 1) ^ (values >> 63)).view(np.uint64)
+    rows = np.tile(np.frombuffer(_encode_value(int_value=-(2**63)), np.uint8), (len(values), 1))
+    rows[:, -len(_VARINT_SHIFTS) :] = (zigzag_values >> _VARINT_SHIFTS[:, None]).T
+    rows[:, -len(_VARINT_SHIFTS) : -1] |= _VARINT_CONTINUATION_BIT
+    return rows.tobytes()
+
+
+@functools.lru_cache(maxsize=1024)
+def _encode_string_prefix(byte_count: int) -> bytes:
+    return _encode_value(string_value="a" * byte_count).removesuffix(b"a" * byte_count)
+
+
+def _encode_strings(values: Column) -> bytes:
+    """Returns serialized `FilterCondition.values`."""
+    strings = list(map(str.encode, values))
+    parts = strings * 2
+    parts[::2], parts[1::2] = map(_encode_string_prefix, map(len, strings)), strings
+    return b"".join(parts)
+
+
+def _add_condition(
+    message: search_pb2.Filter, attribute: str, operator: str, operand: object
+) -> None:
     if operator not in _OPERATORS:
         raise InvalidArgumentError(
             f"filter on attribute {attribute!r}: the operator is {operator!r}; "
             f"expected one of {', '.join(_OPERATORS)}"
         )
-    values = [operand]
+    values: Column = [operand]
     if operator in ("$in", "$nin"):
         if isinstance(operand, str | bytes | Mapping) or not isinstance(operand, Iterable):
             raise InvalidArgumentError(
                 f"filter on attribute {attribute!r}: {operator} needs a list"
             )
-        values = list_column_values(f"filter on attribute {attribute!r}: {operator}", operand)
+        values = read_column(f"filter on attribute {attribute!r}: {operator}", operand)
     if len(values) > _MAX_VALUE_COUNT:
         raise InvalidArgumentError(
             f"filter has {len(values)} values; the limit is {_MAX_VALUE_COUNT}"
         )
-    return {
-        "attribute": attribute,
-        "op": f"FILTER_OPERATOR_{operator[1:].upper()}",
-        "values": [_convert_value(attribute, value) for value in values],
-    }
+    condition = message.conditions.add(
+        attribute=attribute, op=f"FILTER_OPERATOR_{operator[1:].upper()}"
+    )
+    # A message object for each value would take milliseconds of the timeout.
+    if (
+        isinstance(values, np.ndarray)
+        and values.dtype != bool
+        and int(values.max(initial=0)) < 2**63
+    ):
+        condition.MergeFromString(_encode_integers(values.astype(np.int64)))
+    elif set(map(type, values)) <= {str, np.str_}:
+        condition.MergeFromString(_encode_strings(values))
+    else:
+        for value in values:
+            condition.values.add(**_convert_value(attribute, value))
 
 
-def convert_filter(conditions: Filter) -> dict[str, object]:
+def convert_filter(conditions: Filter) -> search_pb2.Filter:
     if not isinstance(conditions, Mapping) or not all(isinstance(key, str) for key in conditions):
         raise InvalidArgumentError(
             f"filter is {conditions!r:.64}; expected a dict by attribute name"
         )
-    return {
-        "conditions": [
-            _convert_condition(attribute, operator, operand)
-            for attribute, value in conditions.items()
-            for operator, operand in (
-                value if isinstance(value, Mapping) and value else {"$eq": value}
-            ).items()
-        ]
-    }
+    message = search_pb2.Filter()
+    for attribute, value in conditions.items():
+        operands = value if isinstance(value, Mapping) and value else {"$eq": value}
+        for operator, operand in operands.items():
+            _add_condition(message, attribute, operator, operand)
+    return message

@@ -1,18 +1,19 @@
 """Conversions between NumPy arrays and the search messages."""
 
 import operator
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, Literal, SupportsIndex, TypedDict
 
 import numpy as np
 import numpy.typing as npt
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 
-from flashvec._columns import check_index_holds_no_ids, list_column_values
+from flashvec._columns import check_index_holds_no_ids, read_column
 from flashvec._connection import MAX_REQUEST_BYTES
-from flashvec._errors import InvalidArgumentError
+from flashvec._errors import DeadlineExceededError, InvalidArgumentError
 from flashvec._filters import MAX_FILTER_BYTES, Filter, convert_filter
+from flashvec._raw_messages import derive_raw_message_type
 from flashvec.v1 import search_pb2
 
 Ids = Iterable[int] | npt.NDArray[np.integer[Any]]
@@ -31,7 +32,7 @@ _PRIORITIES = {
 class SearchOptions(TypedDict, total=False):
     """The keyword arguments of `search` and `search_batch`."""
 
-    # In seconds, over all attempts; 5 by default.
+    # In seconds from the call, over all attempts; 5 by default.
     timeout: float
     # The embedding model of the query.
     model_tag: str
@@ -45,40 +46,32 @@ class SearchOptions(TypedDict, total=False):
     min_epoch: int
     # By default "interactive" for a timeout of up to 0.25 s, and "batch" above.
     priority: Priority
+    # The answer includes every write up to this revision, such as one of another client.
+    min_revision: int
+    # Returns an answer that the node estimates to be below the recall target, instead of an error.
+    allow_below_target: bool
 
 
 @dataclass(frozen=True, eq=False)
 class SearchResult:
     """A complete answer from one published version, nearest first."""
 
-    ids: npt.NDArray[np.uint64]
+    # int64 if the index has negative ids.
+    ids: npt.NDArray[np.uint64 | np.int64]
     # Squared Euclidean distance for l2, 1 - similarity for cosine, the negated product for ip.
     distances: npt.NDArray[np.float32]
     version: int
     # Increases with every publication, rollback and denylist change of the index.
     epoch: int
     denylist_revision: int
+    # The answer includes exactly the writes up to this revision.
+    revision: int = 0
+    # Set only for a search with `allow_below_target`.
+    is_below_target: bool = False
 
 
-def _derive_raw_message_types() -> tuple[Any, Any]:
-    """Returns SearchRequest and SearchResponse with `bytes` in place of their repeated numbers.
-
-    A packed array of fixed-width numbers has the same encoding as a byte string, so NumPy can
-    copy it without creating a Python object for each element.
-    """
-    field_type = descriptor_pb2.FieldDescriptorProto
-    file = descriptor_pb2.FileDescriptorProto.FromString(search_pb2.DESCRIPTOR.serialized_pb)
-    for message in file.message_type:
-        for field in message.field:
-            is_fixed_width = field.type in (field_type.TYPE_FLOAT, field_type.TYPE_FIXED64)
-            if field.label == field_type.LABEL_REPEATED and is_fixed_width:
-                field.label = field_type.LABEL_OPTIONAL
-                field.type = field_type.TYPE_BYTES
-    types = message_factory.GetMessages([file], descriptor_pool.DescriptorPool())
-    return types["flashvec.v1.SearchRequest"], types["flashvec.v1.SearchResponse"]
-
-
-RawSearchRequest, RawSearchResponse = _derive_raw_message_types()
+RawSearchRequest = derive_raw_message_type(search_pb2.SearchRequest)
+RawSearchResponse = derive_raw_message_type(search_pb2.SearchResponse)
 
 
 def convert_queries(values: npt.ArrayLike, *, axis_count: int) -> Vectors:
@@ -111,16 +104,11 @@ def _convert_id(value: SupportsIndex) -> int:
 
 def convert_ids(ids: Ids, max_request_bytes: int = MAX_REQUEST_BYTES) -> npt.NDArray[np.uint64]:
     """Returns little-endian uint64; a negative id becomes its two's complement."""
-    if isinstance(ids, np.ndarray) and ids.dtype.kind in "iu":
-        if ids.ndim > 1 and ids.size != len(ids):
-            raise TypeError(f"the list of ids has {ids.size // len(ids)} columns; select one")
-        if np.ma.is_masked(ids):
-            raise TypeError("the list of ids has masked values")
-        array = ids.ravel().astype("<u8", copy=False)
+    check_index_holds_no_ids(ids)
+    values = read_column("the list of ids", ids)
+    if isinstance(values, np.ndarray) and values.dtype.kind in "iu":
+        array = values.astype("<u8", copy=False)
     else:
-        check_index_holds_no_ids(ids)
-        # NumPy would convert a list that mixes negative and large ids to float64.
-        values = list_column_values("the list of ids", ids)
         array = np.array([_convert_id(value) for value in values], dtype="<u8")
     # The transport would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
     if array.nbytes >= max_request_bytes:
@@ -128,6 +116,24 @@ def convert_ids(ids: Ids, max_request_bytes: int = MAX_REQUEST_BYTES) -> npt.NDA
             f"{array.size} ids exceed the {max_request_bytes} bytes of a request"
         )
     return array
+
+
+def check_timeout(timeout: float) -> None:
+    if not 0 < timeout <= _MAX_TIMEOUT_SECONDS:
+        raise InvalidArgumentError(
+            f"timeout is {timeout}; expected seconds above 0 and up to {_MAX_TIMEOUT_SECONDS:g}"
+        )
+
+
+def compute_remaining_us(timeout: float, start_time: float) -> int:
+    """Returns at least 1, because a `timeout_us` of 0 selects the default."""
+    return max(1, int((timeout - (time.monotonic() - start_time)) * 1e6))
+
+
+def check_deadline(options: SearchOptions, start_time: float) -> None:
+    """A thread or task may resume long after its answer has arrived."""
+    if time.monotonic() - start_time > options.get("timeout", _DEFAULT_TIMEOUT_SECONDS):
+        raise DeadlineExceededError("the caller did not receive the answer before the deadline")
 
 
 def create_request_encoder(
@@ -141,33 +147,37 @@ def create_request_encoder(
     filter: Filter | None = None,
     min_epoch: int = 0,
     priority: Priority = None,
-) -> Callable[[Vectors], bytes]:
-    """Returns a function from one query of `convert_queries` to its serialized SearchRequest."""
+    min_revision: int = 0,
+    allow_below_target: bool = False,
+) -> Callable[..., bytes]:
+    """Returns a function from one query of `convert_queries` to its serialized SearchRequest.
+
+    Its optional second argument is the `time.monotonic()` from which `timeout` counts.
+    """
     if not 0 < k < 2**32:
         raise InvalidArgumentError(f"k is {k}; expected a positive 32-bit integer")
-    if not 0 < timeout <= _MAX_TIMEOUT_SECONDS:
-        raise InvalidArgumentError(
-            f"timeout is {timeout}; expected seconds above 0 and up to {_MAX_TIMEOUT_SECONDS:g}"
-        )
+    check_timeout(timeout)
     if priority not in _PRIORITIES:
         raise InvalidArgumentError(f"priority is {priority!r}; expected interactive or batch")
     request = RawSearchRequest(
         index=index,
         k=k,
-        timeout_us=max(1, int(timeout * 1e6)),
         model_tag=model_tag,
         version=version,
         exclude_ids=b"" if exclude_ids is None else convert_ids(exclude_ids).tobytes(),
         min_epoch=min_epoch,
         filter=None if filter is None else convert_filter(filter),
         priority=_PRIORITIES[priority],
+        min_revision=min_revision,
+        allow_below_target=allow_below_target,
     )
     if filter and (byte_count := request.filter.ByteSize()) > MAX_FILTER_BYTES:
         raise InvalidArgumentError(
             f"filter has {byte_count} bytes; the limit is {MAX_FILTER_BYTES}"
         )
 
-    def encode_request(query: Vectors) -> bytes:
+    def encode_request(query: Vectors, start_time: float | None = None) -> bytes:
+        request.timeout_us = compute_remaining_us(timeout, start_time or time.monotonic())
         request.query = query.tobytes()
         message = bytes(request.SerializeToString())
         if len(message) > MAX_REQUEST_BYTES:
@@ -182,9 +192,11 @@ def create_request_encoder(
 
 def convert_response(response: Any) -> SearchResult:
     return SearchResult(
-        ids=np.frombuffer(response.ids, "<u8").copy(),
+        ids=np.frombuffer(response.ids, "<i8" if response.has_signed_ids else "<u8").copy(),
         distances=np.frombuffer(response.distances, "<f4").copy(),
         version=response.version,
         epoch=response.epoch,
         denylist_revision=response.denylist_revision,
+        revision=response.revision,
+        is_below_target=response.is_below_target,
     )

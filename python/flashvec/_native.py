@@ -34,6 +34,9 @@ class _Completion(ctypes.Structure):
         ("version", c_uint64),
         ("epoch", c_uint64),
         ("denylist_revision", c_uint64),
+        ("revision", c_uint64),
+        ("has_signed_ids", c_bool),
+        ("is_below_target", c_bool),
     )
 
 
@@ -74,12 +77,15 @@ def _convert_completion(completion: _Completion) -> Outcome:
     if completion.code != 0:
         message = completion.error_message.decode(errors="replace")
         return make_error(STATUS_CODES[completion.code], message)
+    id_type = np.int64 if completion.has_signed_ids else np.uint64
     return SearchResult(
-        ids=_copy_array(completion.ids, completion.result_count, np.uint64),
+        ids=_copy_array(completion.ids, completion.result_count, id_type),
         distances=_copy_array(completion.distances, completion.result_count, np.float32),
         version=completion.version,
         epoch=completion.epoch,
         denylist_revision=completion.denylist_revision,
+        revision=completion.revision,
+        is_below_target=completion.is_below_target,
     )
 
 

@@ -8,14 +8,12 @@
 #include <spdlog/spdlog.h>
 
 #include "client/answer_validation.h"
-#include "client/filter_message.h"
 #include "client/request_size.h"
-#include "flashvec/internal/catalog_sync.grpc.pb.h"
+#include "client/search_messages.h"
 #include "flashvec/v1/search.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_deadline.h"
 #include "rpc/grpc/grpc_status.h"
-#include "rpc/native/channel.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -48,7 +46,7 @@ class NativeTransport final : public SearchTransport {
 class GrpcTransport final : public SearchTransport {
  public:
   explicit GrpcTransport(std::vector<std::shared_ptr<grpc::Channel>> channels)
-      : channels_(std::move(channels)), is_server_current_(channels_.size()) {
+      : channels_(std::move(channels)) {
     const gpr_timespec deadline = ComputeGrpcDeadline(kConnectTimeout);
     for (const auto& channel : channels_) channel->GetState(/*try_to_connect=*/true);
     for (const auto& channel : channels_) {
@@ -59,21 +57,11 @@ class GrpcTransport final : public SearchTransport {
 
   void SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result) override {
     const auto call = std::make_shared<Call>();
-    call->request.set_index(query.index);
-    call->request.mutable_query()->Assign(query.vector.begin(), query.vector.end());
-    call->request.set_k(query.k);
-    call->request.set_timeout_us(query.timeout.count());
-    call->request.set_priority(static_cast<v1::Priority>(query.priority));
-    call->request.set_model_tag(query.model_tag);
-    call->request.set_version(query.version);
-    call->request.set_skip_search(query.skip_search);
-    call->request.mutable_exclude_ids()->Assign(query.exclude_ids.begin(), query.exclude_ids.end());
-    if (!query.filter.empty()) *call->request.mutable_filter() = CreateFilterMessage(query.filter);
     SetCallTimeout(call->context, query.timeout);
+    call->request = CreateSearchRequest(query);
+    call->request.set_timeout_us(query.timeout.count());
     call->on_result = std::move(on_result);
-    const size_t index = SelectChannelIndex();
-    const bool needs_probe = RequiresCurrentServer(call->request) && !is_server_current_[index];
-    needs_probe ? ProbeAndSendCall(index, call) : SendCall(index, call);
+    SendCall(SelectChannelIndex(), call);
   }
 
  private:
@@ -83,32 +71,6 @@ class GrpcTransport final : public SearchTransport {
     v1::SearchResponse response;
     std::function<void(SearchResult)> on_result;
   };
-
-  // Release 0.3.0 added CatalogSyncService together with the fields of RequiresCurrentServer.
-  void ProbeAndSendCall(size_t index, const std::shared_ptr<Call>& call) {
-    struct Probe {
-      grpc::ClientContext context;
-      pb::GetDenylistRequest request;
-      pb::GetDenylistResponse response;
-    };
-    const auto probe = std::make_shared<Probe>();
-    probe->context.set_deadline(call->context.deadline());
-    const auto on_reply = [this, index, call, probe](const grpc::Status& status) {
-      const grpc::StatusCode code = status.error_code();
-      if (status.ok() || code == grpc::NOT_FOUND || code == grpc::PERMISSION_DENIED) {
-        is_server_current_[index] = true;
-        SendCall(index, call);
-      } else if (code == grpc::UNIMPLEMENTED) {
-        const absl::Status error = CreateOutdatedServerError(probe->context.peer());
-        call->on_result(MakeResult({grpc::UNAVAILABLE, std::string(error.message())}, {}));
-      } else {
-        call->on_result(MakeResult(status, {}));
-      }
-    };
-    pb::CatalogSyncService::Stub(channels_[index])
-        .async()
-        ->GetDenylist(&probe->context, &probe->request, &probe->response, on_reply);
-  }
 
   void SendCall(size_t index, const std::shared_ptr<Call>& call) {
     const auto on_reply = [call](grpc::Status status) {
@@ -124,18 +86,11 @@ class GrpcTransport final : public SearchTransport {
   }
 
   static SearchResult MakeResult(const grpc::Status& status, const v1::SearchResponse& response) {
-    return {.code = static_cast<ErrorCode>(status.error_code()),
-            .error_message = status.error_message(),
-            .ids = {response.ids().begin(), response.ids().end()},
-            .distances = {response.distances().begin(), response.distances().end()},
-            .version = response.version(),
-            .epoch = response.epoch(),
-            .denylist_revision = response.denylist_revision(),
-            .lists_scanned = response.cost().lists_scanned(),
-            .drive_reads = response.cost().drive_reads(),
-            .drive_bytes_read = response.cost().drive_bytes_read(),
-            .node_count = response.cost().node_count(),
-            .attempt_count = 1};
+    SearchResult result = CreateSearchResult(response);
+    result.code = static_cast<ErrorCode>(status.error_code());
+    result.error_message = status.error_message();
+    result.attempt_count = 1;
+    return result;
   }
 
   size_t SelectChannelIndex() {
@@ -148,7 +103,6 @@ class GrpcTransport final : public SearchTransport {
   }
 
   const std::vector<std::shared_ptr<grpc::Channel>> channels_;
-  std::vector<std::atomic<bool>> is_server_current_;
   std::vector<std::unique_ptr<v1::SearchService::Stub>> stubs_;
   std::atomic<size_t> next_index_ = 0;
 };

@@ -4,10 +4,6 @@
 
 namespace flashvec {
 
-bool RequiresCurrentServer(const v1::SearchRequest& request) {
-  return !request.filter().conditions().empty() || request.version() != 0 || request.skip_search();
-}
-
 absl::Status ValidateAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response) {
   if (response.ids_size() != response.distances_size()) {
     return absl::InternalError("the node sent a malformed response");

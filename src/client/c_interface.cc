@@ -48,6 +48,9 @@ struct Completion {
   uint64_t version;
   uint64_t epoch;
   uint64_t denylist_revision;
+  uint64_t revision;
+  bool has_signed_ids;
+  bool is_below_target;
 };
 
 extern "C" {
@@ -119,7 +122,10 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
                  .distances = result.distances.data(),
                  .version = result.version,
                  .epoch = result.epoch,
-                 .denylist_revision = result.denylist_revision};
+                 .denylist_revision = result.denylist_revision,
+                 .revision = result.revision,
+                 .has_signed_ids = result.has_signed_ids,
+                 .is_below_target = result.is_below_target};
   return true;
 }
 

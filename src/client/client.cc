@@ -11,8 +11,8 @@
 #include <absl/status/status.h>
 
 #include "client/client_thread.h"
-#include "client/filter_message.h"
 #include "client/route_directory.h"
+#include "client/search_messages.h"
 #include "rpc/security.h"
 #include "util/status_macros.h"
 
@@ -122,27 +122,18 @@ SearchResult Client::Search(const SearchQuery& query) {
 
 void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result) {
   const TimePoint deadline = GetDeadline(query);
-  v1::SearchRequest request;
-  request.set_index(query.index);
-  request.mutable_query()->Add(query.vector.begin(), query.vector.end());
-  request.set_k(query.k);
-  request.set_priority(static_cast<v1::Priority>(query.priority));
-  request.set_model_tag(query.model_tag);
-  request.set_version(query.version);
-  request.set_skip_search(query.skip_search);
-  if (!query.filter.empty()) *request.mutable_filter() = CreateFilterMessage(query.filter);
-  request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
-  state_->StartSearch(std::move(request), deadline, std::move(on_result));
+  state_->StartSearch(CreateSearchRequest(query), deadline, std::move(on_result));
 }
 
 void Client::SearchSerialized(std::string_view request,
                               std::function<void(SearchResult)> on_result) {
+  const TimePoint start_time = Clock::now();
   v1::SearchRequest message;
   if (!message.ParseFromString(request)) {
     on_result(CreateErrorResult(absl::InvalidArgumentError("request is not a SearchRequest")));
     return;
   }
-  const TimePoint deadline = Clock::now() + std::chrono::microseconds(message.timeout_us());
+  const TimePoint deadline = start_time + std::chrono::microseconds(message.timeout_us());
   state_->StartSearch(std::move(message), deadline, std::move(on_result));
 }
 

@@ -105,6 +105,10 @@ struct SearchQuery {
   bool skip_search = false;
   // The answer has only rows that meet all of these conditions.
   std::span<const FilterCondition> filter;
+  // The answer includes every write up to this revision, such as one of another client.
+  uint64_t min_revision = 0;
+  // Returns an answer that the node estimates to be below the recall target, instead of an error.
+  bool allow_below_target = false;
 };
 
 // A complete answer or an error, never part of an answer.
@@ -120,6 +124,12 @@ struct SearchResult {
   // At least the epoch of every answer for the index that this client returned before the call.
   uint64_t epoch = 0;
   uint64_t denylist_revision = 0;
+  // The answer includes exactly the writes up to this revision.
+  uint64_t revision = 0;
+  // The index has negative ids: cast each element of `ids` to int64_t.
+  bool has_signed_ids = false;
+  // Set only for a query with `allow_below_target`.
+  bool is_below_target = false;
 
   // What the answer cost the cluster.
   uint32_t lists_scanned = 0;

@@ -272,23 +272,19 @@ TEST(ClientTest, RejectsAnAnswerFromAnotherVersionThanTheRequestedOne) {
   EXPECT_THAT(client.Search(query).error_message, testing::HasSubstr("from version 7"));
 }
 
-TEST(ClientTest, AcceptsFilteredAnswersOnlyFromNodesThatImplementFilters) {
-  const FakeNode outdated(
-      [](const v1::SearchRequest&, ServerCall call) { call.Reply(CreateFakeAnswer(1)); }, {}, {},
-      /*is_outdated=*/true);
-  const FakeNode current(Answer);
-  v1::SearchRequest request;
-  request.mutable_filter()->add_conditions()->set_attribute("country");
-
-  Client outdated_client({.addresses = {outdated.address()}});
-  EXPECT_THAT(SearchWithMessage(outdated_client, request).error_message,
-              testing::HasSubstr("earlier release"));
-  EXPECT_TRUE(outdated_client.Search(kQuery).ok());
-
-  Client mixed_client({.addresses = {outdated.address(), current.address()}});
-  for (int i = 0; i < 1000; ++i) {
-    ASSERT_EQ(SearchWithMessage(mixed_client, request).ids.size(), kQuery.k);
-  }
+TEST(ClientTest, ReturnsTheFlagsOfTheAnswer) {
+  const FakeNode node([](const v1::SearchRequest& request, ServerCall call) {
+    v1::SearchResponse response = CreateFakeAnswer(request.k());
+    response.set_has_signed_ids(true);
+    response.set_is_below_target(request.allow_below_target());
+    call.Reply(response);
+  });
+  Client client({.addresses = {node.address()}});
+  SearchQuery query = kQuery;
+  EXPECT_TRUE(client.Search(query).has_signed_ids);
+  EXPECT_FALSE(client.Search(query).is_below_target);
+  query.allow_below_target = true;
+  EXPECT_TRUE(client.Search(query).is_below_target);
 }
 
 TEST(ClientTest, TimeoutFailsTheQueryAndCancelsItOnTheNode) {

@@ -12,6 +12,7 @@
 
 #include "client/answer_validation.h"
 #include "client/request_size.h"
+#include "client/search_messages.h"
 #include "flashvec/internal/peer.pb.h"
 #include "rpc/native/rpc_channel.h"
 
@@ -23,9 +24,7 @@ using std::chrono::milliseconds;
 // Another node may take over an address.
 constexpr Duration kNodeKeyLifetime = std::chrono::seconds(5);
 constexpr Duration kNodeKeyRetryDelay = milliseconds(100);
-// Release 0.3.0 added this method together with the fields of RequiresCurrentServer.
-constexpr RpcChannelOptions kChannelOptions = {.role = Role::kQuery,
-                                               .probe_method = pb::NODE_METHOD_FORWARDED_SEARCH};
+constexpr RpcChannelOptions kChannelOptions = {.role = Role::kQuery};
 
 // A timer fires late, so it is set early enough for the error to arrive by the deadline.
 TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
@@ -140,8 +139,7 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
                             .replicas = replicas,
                             .fallback_nodes = all_nodes_,
                             .deadline = GetExpiryTime(loop_.GetTime(), deadline),
-                            .waits_for_failover = true,
-                            .requires_current_server = RequiresCurrentServer(request)};
+                            .waits_for_failover = true};
   const CallResult call = co_await backend_failover_.CallSearch(options, request, response);
   std::move(report_cancellation).Cancel();
   SearchResult result =
@@ -160,16 +158,7 @@ SearchResult ClientThread::AcceptAnswer(const v1::SearchRequest& request, const 
     return CreateErrorResult(status);
   }
   routes_.RecordAnswer(request, route, response);
-  const v1::SearchCost& cost = response.cost();
-  return {.ids = {response.ids().begin(), response.ids().end()},
-          .distances = {response.distances().begin(), response.distances().end()},
-          .version = response.version(),
-          .epoch = response.epoch(),
-          .denylist_revision = response.denylist_revision(),
-          .lists_scanned = cost.lists_scanned(),
-          .drive_reads = cost.drive_reads(),
-          .drive_bytes_read = cost.drive_bytes_read(),
-          .node_count = cost.node_count()};
+  return CreateSearchResult(response);
 }
 
 }  // namespace flashvec

@@ -149,16 +149,11 @@ class Dispatcher::PendingCall {
   Duration GetRemainingTime() const { return options_.deadline - now_; }
   TimePoint GetHalfTimeoutTime() const { return options_.deadline - timeout_ / 2; }
 
-  bool IsIncompatible(const Endpoint& endpoint) const {
-    return options_.requires_current_server && endpoint.channel().IsServerOutdated();
-  }
-
   // Only a first attempt probes an open circuit, because it has the time for a failover.
   Health GetHealthForCall(const Endpoint& endpoint) const {
     const bool is_refusing = attempts_.empty() ? endpoint.IsBackingOff(options_.method, now_)
                                                : endpoint.IsCircuitOpen(options_.method);
     const Health health = endpoint.GetHealth(now_);
-    if (IsIncompatible(endpoint)) return std::max(health, Health::kSilent);
     return is_refusing ? std::max(health, Health::kDegraded) : health;
   }
 
@@ -281,9 +276,7 @@ class Dispatcher::PendingCall {
       attempt.has_unavailable_reply = absl::IsUnavailable(reply.status());
       endpoint.RecordReply(options_.method, reply.status(), now);
     }
-    if (IsIncompatible(endpoint) && !attempt.has_connection_failed) {
-      failures_.emplace_back(&endpoint, CreateOutdatedServerError(endpoint.channel().address()));
-    } else if (reply.ok() && response_.ParseFromString(*reply)) {
+    if (reply.ok() && response_.ParseFromString(*reply)) {
       answering_node_ = attempt.node;
       class_.RecordAnswerLatency(now - attempt.send_time);
     } else {
@@ -306,7 +299,7 @@ class Dispatcher::PendingCall {
     if (!absl::IsResourceExhausted(error_)) error_ = absl::UnavailableError(error.message());
     const bool is_connected = endpoint.channel().IsConnected();
     StartFurtherAttempt(ChooseNode(Health::kDisconnected), DispatchEvent::kFailover,
-                        /*cost=*/is_connected && !IsIncompatible(endpoint) ? 1 : 0);
+                        /*cost=*/is_connected ? 1 : 0);
   }
 
   // For a call without a pending attempt: starts one if that has become possible. Returns false if

@@ -50,9 +50,6 @@ struct CallOptions {
   // For a caller that has no alternative to this call. If no attempt can start, the call waits for
   // a connection that has just failed, or until a failover needs no retry budget.
   bool waits_for_failover = false;
-  // The request has a field that a server with Channel::IsServerOutdated ignores. Such a server is
-  // asked last, and its answer counts as UNIMPLEMENTED.
-  bool requires_current_server = false;
 };
 
 struct CallResult {

@@ -10,7 +10,7 @@
 
 #include "bench/exact_neighbors.h"
 #include "catalog/replication/catalog_store.h"
-#include "client/filter_message.h"
+#include "client/search_messages.h"
 #include "dataset/ground_truth.h"
 #include "util/parallel.h"
 #include "util/status.h"

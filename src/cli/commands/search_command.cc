@@ -33,6 +33,8 @@ struct SearchArguments {
   bool allows_incomplete_export = false;
   std::filesystem::path output;
   bool has_details = false;
+  uint64_t min_revision = 0;
+  bool allows_below_target = false;
 };
 
 std::future<TimedResult> StartSearch(SearchTransport& transport, const SearchQuery& query) {
@@ -116,7 +118,9 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
                    ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
   ASSIGN_OR_RETURN(const auto writer,
-                   ResultWriter::Create(arguments.output, arguments.has_details));
+                   ResultWriter::Create(arguments.output,
+                                        {.has_details = arguments.has_details,
+                                         .has_below_target_flag = arguments.allows_below_target}));
 
   SearchQuery query{
       .index = arguments.query.index,
@@ -125,7 +129,9 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
       .model_tag = arguments.query.model_tag,
       .exclude_ids = exclude_ids,
       .version = arguments.query.version,
-      .filter = arguments.query.filter};
+      .filter = arguments.query.filter,
+      .min_revision = arguments.min_revision,
+      .allow_below_target = arguments.allows_below_target};
   std::deque<std::future<TimedResult>> pending_results;
   size_t failed_count = 0;
   absl::Status first_error;
@@ -156,7 +162,14 @@ void AddSearchCommand(CommandLine& command_line) {
   command.add_option("--output", arguments.output, "A .jsonl or .parquet file")->required();
   command.add_flag(
       "--details", arguments.has_details,
-      "Add start_time_us (Unix time), latency_us, epoch and denylist_revision to rows");
+      "Add start_time_us (Unix time), latency_us, epoch, denylist_revision and revision to rows");
+  command
+      .add_option("--min-revision", arguments.min_revision,
+                  "Every answer includes the writes up to this revision")
+      ->check(CLI::NonNegativeNumber);
+  command.add_flag(
+      "--allow-below-target", arguments.allows_below_target,
+      "Return an answer below the recall target with is_below_target, instead of an error");
   command.add_option("--timeout-ms", arguments.timeout_ms, "The deadline of each query")
       ->check(MakeRangeValidator(0.001, 3.6e6));
   command.add_option("--exclude-ids", arguments.exclude_ids_file,

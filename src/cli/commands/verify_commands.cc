@@ -6,7 +6,7 @@
 #include "build/verification/verify_version.h"
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
-#include "dataset/matrix_writer.h"
+#include "cli/output/id_writer.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 
@@ -43,20 +43,20 @@ absl::StatusOr<CommandResult> RunVerify(const GlobalOptions& global,
 
 absl::StatusOr<CommandResult> RunExportIds(const GlobalOptions& global,
                                            const ReadBackArguments& arguments) {
-  if (arguments.output.extension() != ".u64bin") {
-    return absl::InvalidArgumentError("--output must end in .u64bin: " + arguments.output.string());
-  }
   ASSIGN_OR_RETURN(const StoredVersion version, OpenVersion(global, arguments.selector));
-  ASSIGN_OR_RETURN(auto writer, MatrixWriter<uint64_t>::Create(arguments.output, 1,
-                                                               version.manifest.vector_count()));
+  ASSIGN_OR_RETURN(const auto writer,
+                   IdWriter::Create(arguments.output, version.manifest.has_signed_ids(),
+                                    version.manifest.vector_count()));
   uint64_t id_count = 0;
   RETURN_IF_ERROR(ExportPrimaryIds(*version.store, version.manifest, arguments.thread_count,
                                    [&](std::span<const uint64_t> ids) {
                                      id_count += ids.size();
-                                     return writer.AppendRows(ids);
+                                     return writer->AppendIds(ids);
                                    }));
-  RETURN_IF_ERROR(writer.Finish());
-  return CommandResult{.json = {{"version", version.manifest.version()}, {"id_count", id_count}},
+  RETURN_IF_ERROR(writer->Finish());
+  return CommandResult{.json = {{"version", version.manifest.version()},
+                                {"id_count", id_count},
+                                {"has_signed_ids", version.manifest.has_signed_ids()}},
                        .text = absl::StrFormat("Wrote %d ids of version %d to %s.\n", id_count,
                                                version.manifest.version(), arguments.output)};
 }
@@ -77,7 +77,8 @@ void AddVerifyCommands(CommandLine& command_line) {
   auto [export_ids, export_arguments] = command_line.AddCommand(
       "export-ids", "Write the id of every primary entry in a version's lists", RunExportIds);
   AddReadBackOptions(export_ids, export_arguments);
-  export_ids.add_option("--output", export_arguments.output, "A .u64bin file")->required();
+  export_ids.add_option("--output", export_arguments.output, "A .parquet, .csv or .u64bin file")
+      ->required();
 }
 
 }  // namespace flashvec

@@ -1,5 +1,6 @@
 #include "cli/output/result_writer.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <fstream>
@@ -34,7 +35,7 @@ struct Detail {
   std::optional<uint64_t> value;
 };
 
-std::array<Detail, 4> ListDetails(const TimedResult& row) {
+std::array<Detail, 5> ListDetails(const TimedResult& row) {
   using std::chrono::microseconds;
   const auto keep_if_answered = [&](uint64_t value) {
     return row.result.ok() ? std::optional(value) : std::nullopt;
@@ -42,37 +43,46 @@ std::array<Detail, 4> ListDetails(const TimedResult& row) {
   return {{{"start_time_us", row.start_time.time_since_epoch() / microseconds(1)},
            {"latency_us", row.latency / microseconds(1)},
            {"epoch", keep_if_answered(row.result.epoch)},
-           {"denylist_revision", keep_if_answered(row.result.denylist_revision)}}};
+           {"denylist_revision", keep_if_answered(row.result.denylist_revision)},
+           {"revision", keep_if_answered(row.result.revision)}}};
 }
 
 // Numbers have the shortest form that converts back to the same value.
-template <typename Number>
+template <typename Output, typename Number>
 void AppendJsonArray(const std::vector<Number>& values, std::string& line) {
   line += '[';
   std::array<char, 32> buffer;
   for (const Number& value : values) {
     if (&value != values.data()) line += ',';
-    line.append(buffer.data(), std::to_chars(buffer.begin(), buffer.end(), value).ptr);
+    line.append(buffer.data(),
+                std::to_chars(buffer.begin(), buffer.end(), static_cast<Output>(value)).ptr);
   }
   line += ']';
 }
 
 class JsonLinesWriter final : public ResultWriter {
  public:
-  JsonLinesWriter(const std::filesystem::path& path, bool has_details)
-      : path_(path), has_details_(has_details), file_(path) {}
+  JsonLinesWriter(const std::filesystem::path& path, ResultFields fields)
+      : path_(path), fields_(fields), file_(path) {}
 
   absl::Status Append(uint64_t query_index, const TimedResult& row) override {
     const SearchResult& result = row.result;
     std::string line = absl::StrCat(R"({"query_index":)", query_index);
     for (const auto& [name, value] : ListDetails(row)) {
-      if (has_details_ && value) absl::StrAppend(&line, ",\"", name, "\":", *value);
+      if (fields_.has_details && value) absl::StrAppend(&line, ",\"", name, "\":", *value);
     }
     if (result.ok()) {
       absl::StrAppend(&line, R"(,"version":)", result.version, R"(,"ids":)");
-      AppendJsonArray(result.ids, line);
+      if (result.has_signed_ids) {
+        AppendJsonArray<int64_t>(result.ids, line);
+      } else {
+        AppendJsonArray<uint64_t>(result.ids, line);
+      }
       line += R"(,"distances":)";
-      AppendJsonArray(result.distances, line);
+      AppendJsonArray<float>(result.distances, line);
+      if (fields_.has_below_target_flag) {
+        absl::StrAppend(&line, R"(,"is_below_target":)", result.is_below_target ? "true" : "false");
+      }
     } else {
       absl::StrAppend(&line, R"(,"error":)",
                       nlohmann::json(FormatError(result))
@@ -93,13 +103,13 @@ class JsonLinesWriter final : public ResultWriter {
 
  private:
   const std::filesystem::path path_;
-  const bool has_details_;
+  const ResultFields fields_;
   std::ofstream file_;
 };
 
 class ParquetWriter final : public ResultWriter {
  public:
-  explicit ParquetWriter(bool has_details) : has_details_(has_details) {}
+  explicit ParquetWriter(ResultFields fields) : fields_(fields) {}
 
   arrow::Status Open(const std::filesystem::path& path) {
     arrow::FieldVector fields = {arrow::field("query_index", arrow::uint64()),
@@ -108,28 +118,33 @@ class ParquetWriter final : public ResultWriter {
                                  arrow::field("distances", arrow::list(arrow::float32())),
                                  arrow::field("error", arrow::utf8())};
     for (const Detail& detail : ListDetails({})) {
-      if (has_details_) fields.push_back(arrow::field(detail.name, arrow::uint64()));
+      if (fields_.has_details) fields.push_back(arrow::field(detail.name, arrow::uint64()));
     }
-    const auto schema = arrow::schema(fields);
-    arrow::MemoryPool* pool = arrow::default_memory_pool();
-    ARROW_ASSIGN_OR_RAISE(rows_, arrow::RecordBatchBuilder::Make(schema, pool));
+    if (fields_.has_below_target_flag) {
+      fields.push_back(arrow::field("is_below_target", arrow::boolean()));
+    }
+    ARROW_ASSIGN_OR_RAISE(rows_, arrow::RecordBatchBuilder::Make(arrow::schema(fields),
+                                                                 arrow::default_memory_pool()));
     ARROW_ASSIGN_OR_RAISE(file_, arrow::io::FileOutputStream::Open(path));
-    const auto properties = parquet::WriterProperties::Builder().disable_dictionary()->build();
-    ARROW_ASSIGN_OR_RAISE(writer_,
-                          parquet::arrow::FileWriter::Open(*schema, pool, file_, properties));
     return arrow::Status::OK();
   }
 
   absl::Status Append(uint64_t query_index, const TimedResult& row) override {
+    RETURN_IF_ERROR(UpdateIdType(row.result));
     RETURN_IF_ERROR(FromArrow(AppendRow(query_index, row.result)));
-    if (has_details_) RETURN_IF_ERROR(FromArrow(AppendDetails(row)));
+    if (fields_.has_details) RETURN_IF_ERROR(FromArrow(AppendDetails(row)));
+    if (fields_.has_below_target_flag) {
+      RETURN_IF_ERROR(FromArrow(AppendBelowTargetFlag(row.result)));
+    }
     buffered_value_count_ += row.result.ids.size() + 1;
     if (buffered_value_count_ < kRowGroupValueCount) return absl::OkStatus();
     return FromArrow(WriteRowGroup());
   }
 
   absl::Status Finish() override {
-    if (buffered_value_count_ > 0) RETURN_IF_ERROR(FromArrow(WriteRowGroup()));
+    if (buffered_value_count_ > 0 || writer_ == nullptr) {
+      RETURN_IF_ERROR(FromArrow(WriteRowGroup()));
+    }
     RETURN_IF_ERROR(FromArrow(writer_->Close()));
     return FromArrow(file_->Close());
   }
@@ -137,6 +152,26 @@ class ParquetWriter final : public ResultWriter {
  private:
   enum Column { kQueryIndex, kVersion, kIds, kDistances, kError, kFirstDetail };
   static constexpr size_t kRowGroupValueCount = size_t{4} << 20;
+
+  // The column has one type, which the first row group fixes. A publication or a write may change
+  // whether the index has negative ids.
+  absl::Status UpdateIdType(const SearchResult& result) {
+    const bool has_sign_bit =
+        std::ranges::any_of(result.ids, [](uint64_t id) { return !std::in_range<int64_t>(id); });
+    if (writer_ == nullptr && !has_sign_bit_ && result.ok()) {
+      has_signed_ids_ = result.has_signed_ids;
+    }
+    has_sign_bit_ |= has_sign_bit;
+    if (!has_sign_bit || result.has_signed_ids == has_signed_ids_) return absl::OkStatus();
+    return absl::AbortedError(
+        "the ids of the index changed between signed and unsigned, and a Parquet column has one "
+        "type; repeat the command");
+  }
+
+  arrow::Status AppendBelowTargetFlag(const SearchResult& result) {
+    auto* flags = rows_->GetFieldAs<arrow::BooleanBuilder>(rows_->num_fields() - 1);
+    return result.ok() ? flags->Append(result.is_below_target) : flags->AppendNull();
+  }
 
   template <typename ValueBuilder, typename Value>
   arrow::Status AppendList(Column column, const std::vector<Value>& values) {
@@ -170,28 +205,42 @@ class ParquetWriter final : public ResultWriter {
 
   arrow::Status WriteRowGroup() {
     buffered_value_count_ = 0;
-    ARROW_ASSIGN_OR_RAISE(const auto batch, rows_->Flush());
+    ARROW_ASSIGN_OR_RAISE(auto batch, rows_->Flush());
+    if (has_signed_ids_) {
+      const auto field = batch->schema()->field(kIds)->WithType(arrow::list(arrow::int64()));
+      ARROW_ASSIGN_OR_RAISE(const auto ids, batch->column(kIds)->View(field->type()));
+      ARROW_ASSIGN_OR_RAISE(batch, batch->SetColumn(kIds, field, ids));
+    }
+    if (writer_ == nullptr) {
+      const auto properties = parquet::WriterProperties::Builder().disable_dictionary()->build();
+      ARROW_ASSIGN_OR_RAISE(
+          writer_, parquet::arrow::FileWriter::Open(*batch->schema(), arrow::default_memory_pool(),
+                                                    file_, properties));
+    }
     ARROW_ASSIGN_OR_RAISE(const auto table, arrow::Table::FromRecordBatches({batch}));
     return writer_->WriteTable(*table, table->num_rows());
   }
 
-  const bool has_details_;
+  const ResultFields fields_;
   std::unique_ptr<arrow::RecordBatchBuilder> rows_;
   std::shared_ptr<arrow::io::FileOutputStream> file_;
   std::unique_ptr<parquet::arrow::FileWriter> writer_;
   size_t buffered_value_count_ = 0;
+  bool has_signed_ids_ = false;
+  // Whether any appended id has it.
+  bool has_sign_bit_ = false;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ResultWriter>> ResultWriter::Create(
-    const std::filesystem::path& path, bool has_details) {
+    const std::filesystem::path& path, ResultFields fields) {
   if (path.extension() == ".parquet") {
-    auto writer = std::make_unique<ParquetWriter>(has_details);
+    auto writer = std::make_unique<ParquetWriter>(fields);
     RETURN_IF_ERROR(FromArrow(writer->Open(path)));
     return writer;
   }
-  auto writer = std::make_unique<JsonLinesWriter>(path, has_details);
+  auto writer = std::make_unique<JsonLinesWriter>(path, fields);
   RETURN_IF_ERROR(writer->GetStreamStatus());
   return writer;
 }

@@ -19,13 +19,21 @@ struct TimedResult {
   Duration latency{0};
 };
 
-// Writes one row per query: query_index, and either version, ids and distances, or error.
+struct ResultFields {
+  // Adds start_time_us and latency_us to each row, and epoch, denylist_revision and revision to
+  // each answer.
+  bool has_details = false;
+  // Adds is_below_target to each answer.
+  bool has_below_target_flag = false;
+};
+
+// Writes one row per query: query_index, and either version, ids and distances, or error. The ids
+// of an answer with `has_signed_ids` are written as signed integers.
 class ResultWriter {
  public:
-  // Writes Parquet if `path` ends in .parquet, and JSON Lines otherwise. `has_details` adds
-  // start_time_us and latency_us to each row, and epoch and denylist_revision to each answer.
+  // Writes Parquet if `path` ends in .parquet, and JSON Lines otherwise.
   static absl::StatusOr<std::unique_ptr<ResultWriter>> Create(const std::filesystem::path& path,
-                                                              bool has_details);
+                                                              ResultFields fields);
   virtual ~ResultWriter() = default;
 
   virtual absl::Status Append(uint64_t query_index, const TimedResult& row) = 0;

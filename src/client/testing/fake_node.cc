@@ -10,7 +10,7 @@
 namespace flashvec {
 
 FakeNode::FakeNode(Handler handler, const SecurityOptions& security,
-                   std::vector<RpcMethod> other_methods, bool is_outdated) {
+                   std::vector<RpcMethod> other_methods) {
   const auto search = [this, handler = std::move(handler)](size_t, std::string_view bytes,
                                                            ServerCall call) {
     v1::SearchRequest request;
@@ -20,12 +20,6 @@ FakeNode::FakeNode(Handler handler, const SecurityOptions& security,
   };
   RpcService service{.methods = std::move(other_methods)};
   service.methods.push_back({pb::NODE_METHOD_SEARCH, Role::kQuery, search});
-  if (!is_outdated) {
-    service.methods.push_back({pb::NODE_METHOD_FORWARDED_SEARCH, Role::kCluster,
-                               [](size_t, std::string_view, ServerCall call) {
-                                 call.Fail(absl::InvalidArgumentError("index is empty"));
-                               }});
-  }
   server_ = RpcServer::Start({}, Security::Load(security).value(), std::move(service), {&context_})
                 .value();
   thread_ = std::thread([this] { context_.run(); });

@@ -19,9 +19,8 @@ class FakeNode {
  public:
   using Handler = std::function<void(const v1::SearchRequest& request, ServerCall call)>;
 
-  // With `is_outdated`, the node lacks the methods that release 0.2.0 lacks.
   explicit FakeNode(Handler handler, const SecurityOptions& security = {},
-                    std::vector<RpcMethod> other_methods = {}, bool is_outdated = false);
+                    std::vector<RpcMethod> other_methods = {});
   ~FakeNode();
 
   const std::string& address() const { return server_->address(); }

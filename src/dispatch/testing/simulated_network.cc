@@ -70,7 +70,6 @@ class SimulatedServer::SimulatedChannel final : public Channel {
   }
 
   bool IsConnected() const override { return is_connected_; }
-  bool IsServerOutdated() const override { return false; }
   TimePoint GetLastReceiveTime() const override { return last_receive_time_; }
   Duration GetSilenceDuration(TimePoint now) const override {
     return now - silence_start_.value_or(now);

@@ -41,10 +41,6 @@ class Channel {
   // True from the server's acceptance of the token until the connection fails.
   virtual bool IsConnected() const = 0;
 
-  // Whether the server of the latest connection lacks RpcChannelOptions::probe_method. It is known
-  // before any reply of that connection is delivered.
-  virtual bool IsServerOutdated() const = 0;
-
   // The time at which the last byte arrived, or TimePoint{} if none has.
   virtual TimePoint GetLastReceiveTime() const = 0;
 
@@ -60,11 +56,5 @@ class Channel {
 
   virtual const std::string& address() const = 0;
 };
-
-inline absl::Status CreateOutdatedServerError(const std::string& address) {
-  return absl::UnimplementedError("the node at " + address +
-                                  " runs an earlier release, which ignores the request fields "
-                                  "filter, version and skip_search; upgrade it");
-}
 
 }  // namespace flashvec

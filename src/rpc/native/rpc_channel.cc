@@ -27,7 +27,6 @@ using asio::ip::tcp;
 
 // The number of keepalive intervals after which an unanswered ping ends the connection.
 constexpr int kMaxSilentIntervals = 3;
-constexpr std::string_view kMalformedMessage = "\xff";
 
 }  // namespace
 
@@ -89,7 +88,6 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<TcpConnector> connector_;
   absl::Status disconnect_reason_;
   bool is_connected_ = false;
-  bool is_server_outdated_ = false;
 
   absl::flat_hash_map<CallId, ReplyCallback> calls_;
   // The frames of those calls that wait for space in the output of `link_`.
@@ -141,14 +139,6 @@ void RpcChannel::Session::Connect() {
   link_ = std::make_shared<Link>(shared_from_this(), tls_context ? &*tls_context : nullptr);
   link_->SendFrame({.type = FrameType::kHello},
                    absl::StrCat(kProtocolName, security_->GetToken(options_.role)));
-  if (options_.probe_method != 0) {
-    calls_.emplace(++last_call_id_, [this](const absl::StatusOr<std::string_view>& reply) {
-      is_server_outdated_ = absl::IsUnimplemented(reply.status());
-    });
-    link_->SendFrame(
-        {.type = FrameType::kRequest, .method = options_.probe_method, .call_id = last_call_id_},
-        kMalformedMessage);
-  }
   is_ping_pending_ = true;
   ExpectAnswer();
   const auto start_timeout = [this] {
@@ -323,8 +313,6 @@ void RpcChannel::Cancel(CallId id) { session_->Cancel(id); }
 void RpcChannel::Ping() { session_->Ping(); }
 
 bool RpcChannel::IsConnected() const { return session_->is_connected_; }
-
-bool RpcChannel::IsServerOutdated() const { return session_->is_server_outdated_; }
 
 TimePoint RpcChannel::GetLastReceiveTime() const { return session_->last_receive_time_; }
 

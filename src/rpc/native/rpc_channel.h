@@ -18,9 +18,6 @@ namespace flashvec {
 struct RpcChannelOptions {
   // Selects the token to present.
   Role role = Role::kCluster;
-  // Not 0: each connection starts with a malformed request of this method. A server that does not
-  // know the method replies UNIMPLEMENTED; see IsServerOutdated.
-  MethodNumber probe_method = 0;
   ConnectionLimits limits;
   // For TCP, TLS and the token check together. Name resolution has the system's timeouts.
   Duration connect_timeout = std::chrono::seconds(2);
@@ -51,7 +48,6 @@ class RpcChannel final : public Channel {
   void Cancel(CallId id) override;
   void Ping() override;
   bool IsConnected() const override;
-  bool IsServerOutdated() const override;
   TimePoint GetLastReceiveTime() const override;
   Duration GetSilenceDuration(TimePoint now) const override;
   uint32_t GetLoad() const override;

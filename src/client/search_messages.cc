@@ -1,0 +1,53 @@
+#include "client/search_messages.h"
+
+namespace flashvec {
+
+v1::Filter CreateFilterMessage(std::span<const FilterCondition> conditions) {
+  v1::Filter filter;
+  for (const FilterCondition& condition : conditions) {
+    v1::FilterCondition& message = *filter.add_conditions();
+    message.set_attribute(condition.attribute);
+    message.set_op(static_cast<v1::FilterOperator>(condition.op));
+    for (const AttributeValue& value : condition.values) {
+      v1::AttributeValue& output = *message.add_values();
+      if (const auto* boolean = std::get_if<bool>(&value)) output.set_bool_value(*boolean);
+      if (const auto* integer = std::get_if<int64_t>(&value)) output.set_int_value(*integer);
+      if (const auto* text = std::get_if<std::string>(&value)) output.set_string_value(*text);
+    }
+  }
+  return filter;
+}
+
+v1::SearchRequest CreateSearchRequest(const SearchQuery& query) {
+  v1::SearchRequest request;
+  request.set_index(query.index);
+  request.mutable_query()->Add(query.vector.begin(), query.vector.end());
+  request.set_k(query.k);
+  request.set_priority(static_cast<v1::Priority>(query.priority));
+  request.set_model_tag(query.model_tag);
+  request.set_version(query.version);
+  request.set_skip_search(query.skip_search);
+  if (!query.filter.empty()) *request.mutable_filter() = CreateFilterMessage(query.filter);
+  request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
+  request.set_min_revision(query.min_revision);
+  request.set_allow_below_target(query.allow_below_target);
+  return request;
+}
+
+SearchResult CreateSearchResult(const v1::SearchResponse& response) {
+  const v1::SearchCost& cost = response.cost();
+  return {.ids = {response.ids().begin(), response.ids().end()},
+          .distances = {response.distances().begin(), response.distances().end()},
+          .version = response.version(),
+          .epoch = response.epoch(),
+          .denylist_revision = response.denylist_revision(),
+          .revision = response.revision(),
+          .has_signed_ids = response.has_signed_ids(),
+          .is_below_target = response.is_below_target(),
+          .lists_scanned = cost.lists_scanned(),
+          .drive_reads = cost.drive_reads(),
+          .drive_bytes_read = cost.drive_bytes_read(),
+          .node_count = cost.node_count()};
+}
+
+}  // namespace flashvec
