@@ -76,6 +76,7 @@ Settings BindNodeSettings(Config& config) {
       {"node.advertised_host", BindString(node.advertised_host)},
       {"node.threads", BindInteger(node.thread_count, 1, kMaxThreadCount)},
       {"node.list_cache_mb", BindMebibytes(node.list_cache_bytes)},
+      {"node.write_memory_mb", BindMebibytes(node.state.write_memory_bytes)},
       {"node.state_directory", BindPath(node.state.state_directory)},
       {"node.drives", BindArray(node.drives.paths, BindPath<std::filesystem::path>)},
       {"node.drive_size_mb", BindMebibytes(node.drives.capacity_bytes)},

@@ -21,6 +21,7 @@ namespace flashvec {
 
 class DriveArray;
 class EtcdClient;
+class LogFollower;
 class NodeCatalog;
 class ObjectStore;
 class Security;
@@ -42,6 +43,10 @@ struct NodeStateOptions {
   // Partitions that are loaded at a time. DriveArray throttles them while queries are running.
   // Node replaces 0 with the number of serving threads, or 4 if that is more.
   size_t loader_thread_count = 0;
+  // The RAM for writes that await compaction, over all indexes and loaded versions.
+  uint64_t write_memory_bytes = uint64_t{4} << 30;
+  // Needed if any index has writes. It must outlive the state.
+  LogFollower* log_follower = nullptr;
   // Called on a background thread after each new view is installed, which also happens when the
   // lease expires or is regained. It must not block.
   std::function<void()> on_view_change;
@@ -69,7 +74,8 @@ class NodeState {
   // and slow drives need no report: they are detected from DriveArray::GetStatistics.
   virtual void ReportDamagedList(const VersionData& version, ListId list_id) = 0;
 
-  // Allocations include replaced shards, until their grace period and last query end.
+  // Of drives and writes. Allocations include replaced shards, until their grace period and last
+  // query end.
   virtual void AddDriveStats(v1::NodeStats& stats) const = 0;
 
   // Begins a graceful shutdown: marks the node unavailable, so that other nodes stop choosing it,

@@ -20,8 +20,9 @@
 
 namespace flashvec {
 
-class LocalShard;   // serve/state/local_shard.h
-class VersionData;  // serve/state/version_data.h
+class DeltaFollower;  // serve/delta/delta_follower.h
+class LocalShard;     // serve/state/local_shard.h
+class VersionData;    // serve/state/version_data.h
 
 // A position in ServingView::members. It names the same node in every view of one process.
 using MemberIndex = uint32_t;
@@ -51,6 +52,8 @@ struct LoadedVersion {
   std::shared_ptr<const VersionData> data;
   // Indexed by shard number.
   std::vector<ShardRoute> shards;
+  // Null unless the index has writes. It has the written rows of every local shard.
+  std::shared_ptr<const DeltaFollower> delta;
 };
 
 struct IndexView {
@@ -69,6 +72,9 @@ struct IndexView {
   // Never decreases. `current_versions` and `denylist` are those of this epoch.
   uint64_t epoch = 0;
   uint64_t denylist_revision = 0;
+  // See pb::IndexRecord.
+  bool has_writes = false;
+  uint64_t min_revision = 0;
   // Not null if FindCurrentVersion succeeds.
   std::shared_ptr<const Denylist> denylist;
   // By model tag.

@@ -9,11 +9,6 @@
 namespace flashvec {
 namespace {
 
-bool IsCurrentVersion(const pb::IndexRecord& index, uint64_t version) {
-  return std::any_of(index.tags().begin(), index.tags().end(),
-                     [&](const auto& tag) { return tag.second.current_version() == version; });
-}
-
 bool IsNodeInUse(const Catalog& catalog, std::string_view node_id) {
   if (ContainsNode(catalog.cluster->members(), node_id)) return true;
   return std::ranges::any_of(catalog.indexes, [&](const auto& index) {
@@ -68,7 +63,9 @@ struct ViewBuilder {
   IndexView BuildIndex(const pb::IndexRecord& index) const {
     IndexView view{.name = index.name(),
                    .epoch = index.epoch(),
-                   .denylist_revision = index.denylist_revision()};
+                   .denylist_revision = index.denylist_revision(),
+                   .has_writes = index.has_writes(),
+                   .min_revision = index.min_revision()};
     view.denylist = index.has_denylist() ? state.denylists.at(index.denylist().checksum()).value
                                          : std::make_shared<const Denylist>();
     for (const auto& [model_tag, tag] : index.tags()) {
@@ -86,6 +83,9 @@ struct ViewBuilder {
   LoadedVersion BuildVersion(const pb::IndexRecord& index, std::shared_ptr<const VersionData> data,
                              uint64_t manifest_checksum) const {
     LoadedVersion version{.data = std::move(data)};
+    if (const auto delta = state.deltas.find(manifest_checksum); delta != state.deltas.end()) {
+      version.delta = delta->second;
+    }
     for (const uint64_t shard_id : version.data->shard_ids()) {
       ShardRoute& route = version.shards.emplace_back();
       if (const auto status = state.shards.find(shard_id); status != state.shards.end()) {
@@ -121,6 +121,11 @@ struct ViewBuilder {
 };
 
 }  // namespace
+
+bool IsCurrentVersion(const pb::IndexRecord& index, uint64_t version) {
+  return std::any_of(index.tags().begin(), index.tags().end(),
+                     [&](const auto& tag) { return tag.second.current_version() == version; });
+}
 
 Catalog MergeCatalogs(const Catalog& previous, Catalog update, const CatalogRecords& records) {
   static_cast<CatalogRecords&>(update) = records;

@@ -1,6 +1,8 @@
 // Combines the catalog with what this node has loaded. Does no I/O.
 #pragma once
 
+#include <map>
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -18,7 +20,11 @@ struct LoadedState {
   ObjectLoader<VersionData>::Entries versions;
   ShardAssignments assignments;
   ShardStatuses shards;
+  // By the keys of `versions`.
+  std::map<uint64_t, std::shared_ptr<const DeltaFollower>> deltas;
 };
+
+bool IsCurrentVersion(const pb::IndexRecord& index, uint64_t version);
 
 // Returns `update` with `records` in place of its own, and with the node records of
 // `previous` that etcd must have lost: none goes back to an earlier one, and none disappears while
