@@ -19,7 +19,7 @@ from typing import Any
 INDEX = "benchmark"
 K_VALUES = (1000, 2000, 3000)
 K_RANGE = f"{K_VALUES[0]}:{K_VALUES[-1]}"
-METRICS = {"sift": "l2", "text": "cosine", "rec": "ip", "preset": "ip"}
+METRICS = {"sift": "l2", "text": "cosine", "rec": "ip", "tower": "ip", "preset": "ip"}
 # CPU time per query includes idle polling at a low rate, and omits wake-ups at saturation.
 COST_SHARE_OF_SATURATION = 0.5
 COST_TIMEOUT_MS = 1000

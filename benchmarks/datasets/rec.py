@@ -11,10 +11,14 @@ from scipy.sparse import csr_matrix
 
 from benchmarks.datasets.context import BuildContext
 from benchmarks.datasets.splits import QUERY_COUNT, RANDOM_SEED, Splits
-from benchmarks.datasets.text import drop_overlapping_passages, encode_passages, load_passages
+from benchmarks.datasets.text import (
+    STOP_WORD_COUNT,
+    drop_overlapping_passages,
+    encode_passages,
+    load_passages,
+)
 
 DIMENSION = 64
-STOP_WORD_COUNT = 200
 MIN_WORDS_PER_SENTENCE = 3
 
 

@@ -40,6 +40,8 @@ def add_host_arguments(parser: argparse.ArgumentParser) -> None:
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("benchmarks.fleet", description=__doc__)
     add_host_arguments(parser)
+    parser.add_argument("--dataset", choices=("preset", "tower"), default="preset")
+    parser.add_argument("--norm-sigma", type=float, default=0, help="of the items of tower")
     steps = parser.add_subparsers(required=True, metavar="STEP")
 
     def add_step(
@@ -55,6 +57,7 @@ def create_parser() -> argparse.ArgumentParser:
     start.add_argument("--node-cpu", type=int, default=max(os.sched_getaffinity(0)))
     start.add_argument("--drive-directory", type=Path)
 
+    add_step("upload-model", dataset.upload_model).add_argument("model", type=Path)
     query_log = add_step("generate-query-log", dataset.generate_query_log)
     query_log.add_argument("--count", type=parse_count, default=2_000_000)
     generate = add_step("generate", dataset.generate_input)
@@ -99,6 +102,8 @@ def main() -> None:
         options.workers,
         options.nodes,
         options.generators,
+        options.dataset,
+        options.norm_sigma,
     )
     try:
         options.run_step(host, options)

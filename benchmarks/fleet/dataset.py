@@ -1,4 +1,4 @@
-"""The generator's preset as build input, and its exact neighbors, computed without flashvec."""
+"""Generated build input, and its exact neighbors, computed without flashvec."""
 
 import argparse
 import functools
@@ -9,6 +9,9 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
+
+from benchmarks.datasets.matrix_file import write_matrices
+from benchmarks.datasets.tower import generation as tower
 
 from . import store
 from .host import Host
@@ -21,6 +24,7 @@ UNSEEN_QUERY_COUNT = 100_000
 SCORED_QUERY_COUNT = 4000
 NEIGHBOR_COUNT = 3000
 QUERY_LOG_KEY = "query-log.fbin"
+MODEL_KEY = "tower.npz"
 
 # [query, neighbor]. The high half orders the neighbors by distance, and the low half is the id.
 NeighborKeys = NDArray[np.int64]
@@ -35,11 +39,20 @@ def get_ground_truth_key(vector_count: int) -> str:
     return f"neighbors-{vector_count}/groundtruth.bin"
 
 
-def download_ground_truth(host: Host, vector_count: int) -> Path:
-    path = host.directory / f"groundtruth-{vector_count}.bin"
+def download_object(host: Host, key: str) -> Path:
+    path = host.directory / key.replace("/", "-")
     if not path.exists():
-        path.write_bytes(store.read_object(host, get_ground_truth_key(vector_count)))
+        path.write_bytes(store.read_object(host, key))
     return path
+
+
+def download_ground_truth(host: Host, vector_count: int) -> Path:
+    return download_object(host, get_ground_truth_key(vector_count))
+
+
+def upload_model(host: Host, options: argparse.Namespace) -> None:
+    """On the controller, for --dataset tower: upload the trained model."""
+    store.write_object(host, MODEL_KEY, options.model.read_bytes())
 
 
 def read_neighbor_ids(path: Path) -> NDArray[np.uint32]:
@@ -47,8 +60,13 @@ def read_neighbor_ids(path: Path) -> NDArray[np.uint32]:
 
 
 def generate_rows(host: Host, path: Path, kind: str, first_row: int, row_count: int) -> bytes:
-    arguments = ["--kind", kind, "--first-row", first_row, "--count", row_count, "--threads", 1]
-    host.run_flashvec("generate", "--output", path, *arguments)
+    if host.dataset == "tower":
+        options = tower.TowerOptions(download_object(host, MODEL_KEY), norm_sigma=host.norm_sigma)
+        rows = range(first_row, first_row + row_count)
+        write_matrices(path, tower.generate_rows(options, kind, rows))
+    else:
+        arguments = ["--kind", kind, "--first-row", first_row, "--count", row_count, "--threads", 1]
+        host.run_flashvec("generate", "--output", path, *arguments)
     return path.read_bytes()
 
 

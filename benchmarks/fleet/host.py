@@ -48,6 +48,9 @@ class Host:
     workers: list[str]
     nodes: list[str]
     generators: list[str]
+    dataset: str = "preset"
+    # See TowerOptions.
+    norm_sigma: float = 0
 
     @property
     def address(self) -> str:
