@@ -22,6 +22,7 @@ from flashvec._errors import (
     UnavailableError,
 )
 from flashvec._messages import SearchOptions, SearchResult
+from flashvec._writes import WriteOptions
 
 __all__ = [
     "AdminClient",
@@ -40,4 +41,5 @@ __all__ = [
     "SearchResult",
     "UnauthenticatedError",
     "UnavailableError",
+    "WriteOptions",
 ]

@@ -1,12 +1,13 @@
-"""The asyncio search client."""
+"""The asyncio client."""
 
 import asyncio
 import itertools
 import time
-from typing import Self, Unpack
+from typing import Any, Self, Unpack
 
 import numpy.typing as npt
 
+from flashvec._attributes import Attributes
 from flashvec._base_client import (
     CONNECT_POLL_INTERVAL_SECONDS,
     DEFAULT_BATCH_CONCURRENCY,
@@ -15,13 +16,23 @@ from flashvec._base_client import (
 )
 from flashvec._errors import FlashvecError
 from flashvec._messages import (
+    Ids,
     SearchOptions,
     SearchResult,
     check_deadline,
     convert_queries,
     create_request_encoder,
+    encode_search,
 )
-from flashvec._native import CompletionQueue, Outcome
+from flashvec._native import CompletionQueue, Outcome, Request
+from flashvec._writes import (
+    DEFAULT_WRITE_TIMEOUT_SECONDS,
+    EncodedWrite,
+    WriteOperation,
+    WriteOptions,
+    encode_revision_request,
+    encode_write,
+)
 
 
 class AsyncClient(BaseClient):
@@ -32,9 +43,8 @@ class AsyncClient(BaseClient):
     ) -> SearchResult:
         """See Client.search."""
         start_time = time.monotonic()
-        vector = convert_queries(query, axis_count=1)
-        encode_request = create_request_encoder(index, k, **options)
-        result = await self._run_request(encode_request(vector, start_time))
+        request = encode_search(index, query, k, options, start_time)
+        result: SearchResult = await self._run_request(request)
         check_deadline(options, start_time)
         return result
 
@@ -65,6 +75,35 @@ class AsyncClient(BaseClient):
                 task.cancel()
         return [results[row] for row in range(len(results))]
 
+    async def upsert(
+        self,
+        index: str,
+        ids: Ids,
+        vectors: npt.ArrayLike,
+        attributes: Attributes | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> int:
+        """See Client.upsert."""
+        request = encode_write(WriteOperation.UPSERT, index, ids, vectors, attributes, **options)
+        return await self._run_write(request)
+
+    async def update(
+        self, index: str, ids: Ids, attributes: Attributes, **options: Unpack[WriteOptions]
+    ) -> int:
+        """See Client.update."""
+        request = encode_write(WriteOperation.UPDATE, index, ids, None, attributes, **options)
+        return await self._run_write(request)
+
+    async def delete(self, index: str, ids: Ids, **options: Unpack[WriteOptions]) -> int:
+        """See Client.delete."""
+        return await self._run_write(encode_write(WriteOperation.DELETE, index, ids, **options))
+
+    async def get_revision(
+        self, index: str, *, timeout: float = DEFAULT_WRITE_TIMEOUT_SECONDS
+    ) -> int:
+        """See Client.get_revision."""
+        return await self._run_write(encode_revision_request(index, timeout))
+
     async def close(self) -> None:
         self._native_client.close()
 
@@ -83,11 +122,14 @@ class AsyncClient(BaseClient):
         # The loop that watches `_queue`.
         self._reader_loop: asyncio.AbstractEventLoop | None = None
 
-    async def _run_request(self, request: bytes) -> SearchResult:
+    async def _run_write(self, request: EncodedWrite) -> int:
+        return int(await self._run_request(request))
+
+    async def _run_request(self, request: Request) -> Any:
         loop = asyncio.get_running_loop()
         tag = next(self._tags)
-        self._native_client.start_search(request, self._queue, tag)
-        # The loop references the client only during searches, so an unclosed one can be collected.
+        self._native_client.start_request(request, self._queue, tag)
+        # The loop references the client only during requests, so an unclosed one can be collected.
         if self._reader_loop is not loop:
             loop.add_reader(
                 self._queue.descriptor, self._queue.deliver_outcomes, self._resolve_future

@@ -31,6 +31,7 @@ class BaseClient:
         addresses: str | Sequence[str],
         *,
         token: str | None = None,
+        write_token: str | None = None,
         tls_ca_file: PathLike | None = None,
         allow_insecure: bool = False,
     ) -> None:
@@ -38,10 +39,10 @@ class BaseClient:
         but those that hold its lists answer fastest, so list them all.
 
         Connections use TLS if `tls_ca_file` is given. Without it, an address other than loopback
-        needs `allow_insecure`.
+        needs `allow_insecure`. Writes present `write_token`, or else `token`.
         """
         credentials = Credentials(token, tls_ca_file, allow_insecure)
-        self._native_client = NativeClient(list_addresses(addresses), credentials)
+        self._native_client = NativeClient(list_addresses(addresses), credentials, write_token)
         weakref.finalize(self, self._native_client.close)
         self._connect_deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
         self._finish_initialization()
@@ -57,7 +58,8 @@ class BaseClient:
             raise InvalidArgumentError(
                 "the configuration must set cluster.grpc_addresses or cluster.native_addresses"
             )
-        return cls(addresses, **get_security_arguments(settings, ("query", "cluster", "admin")))
+        security = get_security_arguments(settings, ("query", "cluster", "admin", "write"))
+        return cls(addresses, write_token=settings.get("security.write_token"), **security)
 
     def _finish_initialization(self) -> None:
         raise NotImplementedError

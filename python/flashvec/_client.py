@@ -1,13 +1,14 @@
-"""The synchronous search client."""
+"""The synchronous client."""
 
 import contextlib
 import itertools
 import time
 from collections.abc import Iterable
-from typing import Self, Unpack
+from typing import Any, Self, Unpack
 
 import numpy.typing as npt
 
+from flashvec._attributes import Attributes
 from flashvec._base_client import (
     CONNECT_POLL_INTERVAL_SECONDS,
     DEFAULT_BATCH_CONCURRENCY,
@@ -16,13 +17,23 @@ from flashvec._base_client import (
 )
 from flashvec._errors import FlashvecError
 from flashvec._messages import (
+    Ids,
     SearchOptions,
     SearchResult,
     check_deadline,
     convert_queries,
     create_request_encoder,
+    encode_search,
 )
-from flashvec._native import CompletionQueue, Outcome
+from flashvec._native import CompletionQueue, Outcome, Request
+from flashvec._writes import (
+    DEFAULT_WRITE_TIMEOUT_SECONDS,
+    EncodedWrite,
+    WriteOperation,
+    WriteOptions,
+    encode_revision_request,
+    encode_write,
+)
 
 
 class Client(BaseClient):
@@ -39,9 +50,8 @@ class Client(BaseClient):
         `query` has shape (dimension,) and any real dtype. SearchOptions describes `options`.
         """
         start_time = time.monotonic()
-        vector = convert_queries(query, axis_count=1)
-        encode_request = create_request_encoder(index, k, **options)
-        (result,) = self._run_requests([encode_request(vector, start_time)], concurrency=1)
+        request = encode_search(index, query, k, options, start_time)
+        result: SearchResult = self._run_requests([request], concurrency=1)[0]
         check_deadline(options, start_time)
         return result
 
@@ -64,6 +74,38 @@ class Client(BaseClient):
         encode_request = create_request_encoder(index, k, **options)
         return self._run_requests(map(encode_request, vectors), concurrency)
 
+    def upsert(
+        self,
+        index: str,
+        ids: Ids,
+        vectors: npt.ArrayLike,
+        attributes: Attributes | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> int:
+        """Inserts or replaces up to 10,000 whole rows atomically, and returns their revision.
+
+        The rows are then durable, and every later search of this client includes them. `vectors`
+        has one row for each id. `attributes` is a mapping from names to columns, a pyarrow table or
+        a DataFrame. None and an omitted attribute are null. WriteOptions describes `options`.
+        """
+        request = encode_write(WriteOperation.UPSERT, index, ids, vectors, attributes, **options)
+        return self._run_write(request)
+
+    def update(
+        self, index: str, ids: Ids, attributes: Attributes, **options: Unpack[WriteOptions]
+    ) -> int:
+        """Is like `upsert`, but sets only the given attributes, and ignores absent ids."""
+        request = encode_write(WriteOperation.UPDATE, index, ids, None, attributes, **options)
+        return self._run_write(request)
+
+    def delete(self, index: str, ids: Ids, **options: Unpack[WriteOptions]) -> int:
+        """Is like `upsert`, but removes the rows, and ignores absent ids."""
+        return self._run_write(encode_write(WriteOperation.DELETE, index, ids, **options))
+
+    def get_revision(self, index: str, *, timeout: float = DEFAULT_WRITE_TIMEOUT_SECONDS) -> int:
+        """Returns a revision with every acknowledged write, which later searches include."""
+        return self._run_write(encode_revision_request(index, timeout))
+
     def close(self) -> None:
         self._native_client.close()
 
@@ -77,16 +119,19 @@ class Client(BaseClient):
         while self._is_connecting():
             time.sleep(CONNECT_POLL_INTERVAL_SECONDS)
 
-    def _run_requests(self, requests: Iterable[bytes], concurrency: int) -> list[SearchResult]:
+    def _run_write(self, request: EncodedWrite) -> int:
+        return int(self._run_requests([request], concurrency=1)[0])
+
+    def _run_requests(self, requests: Iterable[Request], concurrency: int) -> list[Any]:
         unsent_requests = enumerate(requests)
         outcomes: dict[int, Outcome] = {}
-        results: list[SearchResult] = []
+        results: list[SearchResult | int] = []
         sent_count = 0
         with contextlib.closing(CompletionQueue()) as queue:
             while True:
                 free_count = concurrency - (sent_count - len(results))
                 for row, request in itertools.islice(unsent_requests, free_count):
-                    self._native_client.start_search(request, queue, tag=row)
+                    self._native_client.start_request(request, queue, tag=row)
                     sent_count += 1
                 if len(results) == sent_count:
                     return results

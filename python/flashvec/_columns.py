@@ -19,20 +19,29 @@ _REQUEST_NAME = re.compile(r"user|query|request|session", re.IGNORECASE)
 _COUNT_NAMES = ("count", "proportion")
 
 
-def _is_integer_type(value_type: type) -> bool:
+def is_integer_type(value_type: type) -> bool:
     return issubclass(value_type, int | np.integer) and value_type not in (bool, np.timedelta64)
 
 
 def pack_integers(values: list[Any]) -> Column:
     """Returns an array if all of `values` are integers of one 64-bit type, or else `values`."""
     value_types = set(map(type, values))
-    if not all(map(_is_integer_type, value_types)):
+    if not all(map(is_integer_type, value_types)):
         return values
     # Unlike NumPy, `array` neither wraps a value around nor converts it to float64.
     for type_code in "qQ":
         with contextlib.suppress(OverflowError):
             return np.asarray(array.array(type_code, values))
     return values
+
+
+def convert_to_array(column: Any) -> npt.NDArray[Any]:
+    """pyarrow's own conversion replaces each null of a chunked dictionary array by a value."""
+    if hasattr(column, "column_names") and len(column.column_names) == 1:
+        column = column[0]
+    if hasattr(getattr(column, "type", None), "index_type"):
+        column = column.cast(column.type.value_type)
+    return np.asarray(column)
 
 
 def read_column(name: str, values: Iterable[Any]) -> Column:
@@ -50,7 +59,7 @@ def read_column(name: str, values: Iterable[Any]) -> Column:
     if isinstance(values, np.ndarray) and np.any(getattr(values, "mask", False)):
         raise TypeError(f"{name} has masked values")
     if hasattr(values, "__array__") or len(shape) > 1:
-        column = np.asarray(values).ravel()
+        column = convert_to_array(values).ravel()
         if column.dtype.kind in "biu":
             return column
         if column.dtype.kind in "OU":

@@ -1,5 +1,6 @@
 """Conversions between NumPy arrays and the search messages."""
 
+import itertools
 import operator
 import time
 from collections.abc import Callable, Iterable
@@ -9,7 +10,7 @@ from typing import Any, Literal, SupportsIndex, TypedDict
 import numpy as np
 import numpy.typing as npt
 
-from flashvec._columns import check_index_holds_no_ids, read_column
+from flashvec._columns import check_index_holds_no_ids, pack_integers, read_column
 from flashvec._connection import MAX_REQUEST_BYTES
 from flashvec._errors import DeadlineExceededError, InvalidArgumentError
 from flashvec._filters import MAX_FILTER_BYTES, Filter, convert_filter
@@ -93,23 +94,28 @@ def convert_queries(values: npt.ArrayLike, *, axis_count: int) -> Vectors:
     return converted
 
 
-def _convert_id(value: SupportsIndex) -> int:
-    if isinstance(value, bool | np.bool_):
-        raise TypeError(f"an id is {value}; expected an integer, not a boolean mask")
+def _convert_id(row: int, value: object) -> int:
+    if isinstance(value, bool | np.bool_) or not isinstance(value, SupportsIndex):
+        raise TypeError(f"row {row}, ids: the value is {value!r:.64}; expected an integer")
     integer = operator.index(value)
     if not -(2**63) <= integer < 2**64:
-        raise InvalidArgumentError(f"id {integer} is not a 64-bit integer")
-    return integer % 2**64
+        raise InvalidArgumentError(f"row {row}, ids: id {integer} is not a 64-bit integer")
+    return integer
+
+
+def read_ids(ids: Ids) -> npt.NDArray[Any]:
+    """Returns an array of integers, whose dtype is object if they fit neither int64 nor uint64."""
+    check_index_holds_no_ids(ids)
+    values = read_column("the list of ids", ids)
+    if isinstance(values, list) or values.dtype == bool:
+        values = pack_integers(list(itertools.starmap(_convert_id, enumerate(values))))
+    return np.array(values, object) if isinstance(values, list) else values
 
 
 def convert_ids(ids: Ids, max_request_bytes: int = MAX_REQUEST_BYTES) -> npt.NDArray[np.uint64]:
     """Returns little-endian uint64; a negative id becomes its two's complement."""
-    check_index_holds_no_ids(ids)
-    values = read_column("the list of ids", ids)
-    if isinstance(values, np.ndarray) and values.dtype.kind in "iu":
-        array = values.astype("<u8", copy=False)
-    else:
-        array = np.array([_convert_id(value) for value in values], dtype="<u8")
+    values = read_ids(ids)
+    array = (values % 2**64 if values.dtype == object else values).astype("<u8", copy=False)
     # The transport would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
     if array.nbytes >= max_request_bytes:
         raise InvalidArgumentError(
@@ -188,6 +194,13 @@ def create_request_encoder(
         return message
 
     return encode_request
+
+
+def encode_search(
+    index: str, query: npt.ArrayLike, k: int, options: SearchOptions, start_time: float
+) -> bytes:
+    vector = convert_queries(query, axis_count=1)
+    return create_request_encoder(index, k, **options)(vector, start_time)
 
 
 def convert_response(response: Any) -> SearchResult:

@@ -16,8 +16,12 @@ import numpy.typing as npt
 from flashvec._connection import Credentials
 from flashvec._errors import STATUS_CODES, FlashvecError, InvalidArgumentError, make_error
 from flashvec._messages import SearchResult
+from flashvec._writes import EncodedWrite
 
-Outcome = SearchResult | FlashvecError
+# A serialized SearchRequest, or a write.
+Request = bytes | EncodedWrite
+# The result of a write is its revision.
+Outcome = SearchResult | int | FlashvecError
 
 _LIBRARY_PATH = Path(__file__).parent / "lib" / "libflashvec_client.so"
 _MAX_ERROR_BYTES = 4096
@@ -37,6 +41,7 @@ class _Completion(ctypes.Structure):
         ("revision", c_uint64),
         ("has_signed_ids", c_bool),
         ("is_below_target", c_bool),
+        ("is_write", c_bool),
     )
 
 
@@ -44,7 +49,7 @@ class _Completion(ctypes.Structure):
 _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "FlashvecCreateClient": (
         c_void_p,
-        [POINTER(c_char_p), c_size_t, c_char_p, c_char_p, c_bool, c_char_p, c_size_t],
+        [POINTER(c_char_p), c_size_t, c_char_p, c_char_p, c_char_p, c_bool, c_char_p, c_size_t],
     ),
     "FlashvecCloseClient": (None, [c_void_p]),
     "FlashvecDestroyClient": (None, [c_void_p]),
@@ -52,6 +57,10 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "FlashvecCreateQueue": (c_void_p, [c_int]),
     "FlashvecDestroyQueue": (None, [c_void_p]),
     "FlashvecStartSearch": (c_bool, [c_void_p, c_char_p, c_size_t, c_void_p, c_uint64]),
+    "FlashvecStartWrite": (
+        c_bool,
+        [c_void_p, c_int, c_char_p, c_size_t, c_void_p, c_size_t, c_void_p, c_uint64],
+    ),
     "FlashvecPeekCompletion": (c_bool, [c_void_p, POINTER(_Completion)]),
     "FlashvecPopCompletion": (None, [c_void_p]),
 }
@@ -77,6 +86,8 @@ def _convert_completion(completion: _Completion) -> Outcome:
     if completion.code != 0:
         message = completion.error_message.decode(errors="replace")
         return make_error(STATUS_CODES[completion.code], message)
+    if completion.is_write:
+        return int(completion.revision)
     id_type = np.int64 if completion.has_signed_ids else np.uint64
     return SearchResult(
         ids=_copy_array(completion.ids, completion.result_count, id_type),
@@ -90,11 +101,11 @@ def _convert_completion(completion: _Completion) -> Outcome:
 
 
 class CompletionQueue:
-    """Receives the outcomes of searches, and may be closed before them. Not thread-safe."""
+    """Receives the outcomes of requests, and may be closed before them. Not thread-safe."""
 
     def __init__(self) -> None:
         self._library = _load_library()
-        # Readable while there are outcomes. The library closes it after the last search.
+        # Readable while there are outcomes. The library closes it after the last request.
         self.descriptor = os.eventfd(0)
         self.handle = self._library.FlashvecCreateQueue(self.descriptor)
         self._finalizer = weakref.finalize(self, self._library.FlashvecDestroyQueue, self.handle)
@@ -128,7 +139,9 @@ def _destroy_client(handle: int, process_id: int) -> None:
 class NativeClient:
     """Owns a flashvec::Client. Thread-safe, and callable from a signal handler."""
 
-    def __init__(self, addresses: Sequence[str], credentials: Credentials) -> None:
+    def __init__(
+        self, addresses: Sequence[str], credentials: Credentials, write_token: str | None
+    ) -> None:
         self._library = _load_library()
         self._process_id = os.getpid()
         error = ctypes.create_string_buffer(_MAX_ERROR_BYTES)
@@ -136,6 +149,7 @@ class NativeClient:
             (c_char_p * len(addresses))(*(address.encode() for address in addresses)),
             len(addresses),
             (credentials.token or "").encode(),
+            (write_token or "").encode(),
             os.fsencode(credentials.tls_ca_file or ""),
             credentials.allow_insecure,
             error,
@@ -150,13 +164,26 @@ class NativeClient:
     def is_connecting(self) -> bool:
         return bool(self._library.FlashvecIsConnecting(self._handle))
 
-    def start_search(self, request: bytes, queue: CompletionQueue, tag: int) -> None:
+    def start_request(self, request: Request, queue: CompletionQueue, tag: int) -> None:
         """`queue` receives one outcome with `tag`, at the latest when the request times out."""
         if os.getpid() != self._process_id:
             raise RuntimeError("the client was created before a fork; create one in this process")
-        if not self._library.FlashvecStartSearch(
-            self._handle, request, len(request), queue.handle, tag
-        ):
+        if isinstance(request, bytes):
+            is_started = self._library.FlashvecStartSearch(
+                self._handle, request, len(request), queue.handle, tag
+            )
+        else:
+            is_started = self._library.FlashvecStartWrite(
+                self._handle,
+                request.operation,
+                request.request,
+                len(request.request),
+                request.vectors.ctypes.data,
+                request.vectors.size,
+                queue.handle,
+                tag,
+            )
+        if not is_started:
             raise ValueError("the client is closed")
 
     def close(self) -> None:

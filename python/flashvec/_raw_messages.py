@@ -5,7 +5,13 @@ from typing import Any
 from google.protobuf import descriptor_pb2, message_factory
 
 _Field = descriptor_pb2.FieldDescriptorProto
-_FIXED_WIDTH_TYPES = (_Field.TYPE_FLOAT, _Field.TYPE_FIXED64)
+_FIXED_WIDTH_TYPES = (
+    _Field.TYPE_BOOL,
+    _Field.TYPE_FIXED32,
+    _Field.TYPE_FIXED64,
+    _Field.TYPE_FLOAT,
+    _Field.TYPE_SFIXED64,
+)
 
 
 def derive_raw_message_type(message_type: Any) -> Any:

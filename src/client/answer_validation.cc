@@ -13,6 +13,11 @@ absl::Status ValidateAnswer(const v1::SearchRequest& request, const v1::SearchRe
                                                ", but this client has seen epoch ",
                                                request.min_epoch()));
   }
+  if (response.revision() < request.min_revision()) {
+    return absl::UnavailableError(
+        absl::StrCat("the node answered from revision ", response.revision(),
+                     ", but the request requires revision ", request.min_revision()));
+  }
   if (request.version() != 0 && response.version() != request.version()) {
     return absl::UnavailableError(
         absl::StrCat("the node answered from version ", response.version(),

@@ -7,8 +7,8 @@
 
 namespace flashvec {
 
-// Returns INTERNAL for a malformed `response`, and UNAVAILABLE if its epoch or version contradicts
-// `request`.
+// Returns INTERNAL for a malformed `response`, and UNAVAILABLE if its epoch, revision or version
+// contradicts `request`.
 absl::Status ValidateAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response);
 
 }  // namespace flashvec

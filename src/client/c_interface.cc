@@ -1,5 +1,5 @@
 // The functions that python/flashvec/_native.py calls through ctypes. Requests are serialized
-// v1::SearchRequest messages, so a new field needs no change here. Results arrive in a queue with
+// messages, so a new field needs no change here. Results arrive in a queue with
 // an eventfd, so no thread of the client ever needs the interpreter's lock.
 #include <sys/eventfd.h>
 
@@ -18,8 +18,16 @@ namespace flashvec {
 struct CompletionQueue {
   struct Entry {
     uint64_t tag = 0;
+    // Of a write, only the error and the revision.
     SearchResult result;
+    bool is_write = false;
   };
+
+  void PushEntry(Entry entry) {
+    const std::lock_guard lock(mutex);
+    entries.push_back(std::move(entry));
+    if (entries.size() == 1) eventfd_write(event.get(), 1);
+  }
 
   // Readable exactly while `entries` is not empty.
   FileDescriptor event;
@@ -27,7 +35,7 @@ struct CompletionQueue {
   std::deque<Entry> entries;
 };
 
-// Pending searches share the ownership.
+// Pending calls share the ownership.
 using CompletionQueueHandle = std::shared_ptr<CompletionQueue>;
 
 // Stays valid after FlashvecCloseClient. The caller therefore needs no lock of its own, on which a
@@ -51,22 +59,26 @@ struct Completion {
   uint64_t revision;
   bool has_signed_ids;
   bool is_below_target;
+  bool is_write;
 };
 
 extern "C" {
 
 // On failure, returns null and writes the message to `error`, which must be filled with zeros.
 ClientHandle* FlashvecCreateClient(const char* const* addresses, size_t address_count,
-                                   const char* token, const char* tls_ca_file, bool allow_insecure,
-                                   char* error, size_t error_size) {
+                                   const char* token, const char* write_token,
+                                   const char* tls_ca_file, bool allow_insecure, char* error,
+                                   size_t error_size) {
   // No node knows a shorter token, so one that requires a token answers UNAUTHENTICATED.
   if (std::string_view(token).size() < kMinTokenBytes) token = "";
+  if (std::string_view(write_token).size() < kMinTokenBytes) write_token = "";
   try {
     return new ClientHandle{.client = std::make_unique<Client>(
                                 ClientOptions{.addresses = {addresses, addresses + address_count},
                                               .token = token,
                                               .tls_ca_file = tls_ca_file,
-                                              .allow_insecure = allow_insecure})};
+                                              .allow_insecure = allow_insecure,
+                                              .write_token = write_token})};
   } catch (const std::exception& exception) {
     std::string_view(exception.what()).copy(error, error_size - 1);
     return nullptr;
@@ -98,12 +110,27 @@ bool FlashvecStartSearch(ClientHandle* handle, const char* request, size_t reque
                          const CompletionQueueHandle* queue, uint64_t tag) {
   const std::lock_guard client_lock(handle->mutex);
   if (handle->client == nullptr) return false;
-  const auto push_result = [queue = *queue, tag](SearchResult result) {
-    const std::lock_guard lock(queue->mutex);
-    queue->entries.push_back({tag, std::move(result)});
-    if (queue->entries.size() == 1) eventfd_write(queue->event.get(), 1);
+  handle->client->SearchSerialized(
+      {request, request_size},
+      [queue = *queue, tag](SearchResult result) { queue->PushEntry({tag, std::move(result)}); });
+  return true;
+}
+
+// Likewise.
+bool FlashvecStartWrite(ClientHandle* handle, WriteOperation operation, const char* request,
+                        size_t request_size, const float* vectors, size_t component_count,
+                        const CompletionQueueHandle* queue, uint64_t tag) {
+  const std::lock_guard client_lock(handle->mutex);
+  if (handle->client == nullptr) return false;
+  const auto push_result = [queue = *queue, tag](const WriteResult& result) {
+    queue->PushEntry({.tag = tag,
+                      .result = {.code = result.code,
+                                 .error_message = result.error_message,
+                                 .revision = result.revision},
+                      .is_write = true});
   };
-  handle->client->SearchSerialized({request, request_size}, push_result);
+  handle->client->WriteSerialized(operation, {request, request_size}, {vectors, component_count},
+                                  push_result);
   return true;
 }
 
@@ -113,7 +140,7 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
   CompletionQueue& queue = **handle;
   const std::lock_guard lock(queue.mutex);
   if (queue.entries.empty()) return false;
-  const auto& [tag, result] = queue.entries.front();
+  const auto& [tag, result, is_write] = queue.entries.front();
   *completion = {.tag = tag,
                  .code = static_cast<int64_t>(result.code),
                  .error_message = result.error_message.c_str(),
@@ -125,7 +152,8 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
                  .denylist_revision = result.denylist_revision,
                  .revision = result.revision,
                  .has_signed_ids = result.has_signed_ids,
-                 .is_below_target = result.is_below_target};
+                 .is_below_target = result.is_below_target,
+                 .is_write = is_write};
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -20,11 +21,14 @@ enum class ErrorCode {
   kOk = 0,
   // The client was destroyed first.
   kCancelled = 1,
+  // An attempt of a write had no reply, and a later one was refused.
+  kUnknown = 2,
   kInvalidArgument = 3,
   kDeadlineExceeded = 4,
   kNotFound = 5,
   kPermissionDenied = 7,
-  // The cluster is overloaded and did not admit the query.
+  // The cluster is overloaded and did not admit the query, or the index accepts no further writes
+  // until it has been compacted.
   kResourceExhausted = 8,
   // The model tag is not served.
   kFailedPrecondition = 9,
@@ -47,12 +51,14 @@ struct ClientOptions {
   bool allow_insecure = false;
   // Each thread has one connection to every node. A node spreads their queries over its cores.
   size_t thread_count = 1;
-  // Further queries fail with kResourceExhausted.
+  // Further queries fail with kResourceExhausted. As many writes may be pending.
   size_t max_pending_query_count = 65536;
   // The client loads the home table of each index that it searches, at most 10 MB,
   // to find the nodes that hold a query's lists. With a larger table than this, it sends
   // the index's queries to any node, which forwards them.
   size_t max_routing_table_bytes = size_t{256} << 20;
+  // Presented for writes. Empty selects `token`.
+  std::string write_token;
 };
 
 enum class SearchPriority {
@@ -124,7 +130,8 @@ struct SearchResult {
   // At least the epoch of every answer for the index that this client returned before the call.
   uint64_t epoch = 0;
   uint64_t denylist_revision = 0;
-  // The answer includes exactly the writes up to this revision.
+  // The answer includes exactly the writes up to this revision. It is at least every revision of
+  // the index that this client returned before the call.
   uint64_t revision = 0;
   // The index has negative ids: cast each element of `ids` to int64_t.
   bool has_signed_ids = false;
@@ -143,6 +150,55 @@ struct SearchResult {
   bool ok() const { return code == ErrorCode::kOk; }
 };
 
+enum class WriteOperation {
+  // Inserts or replaces whole rows. An omitted attribute is null.
+  kUpsert = 0,
+  // Sets the given attributes, and ignores absent ids.
+  kUpdate = 1,
+  // Ignores absent ids.
+  kDelete = 2,
+};
+
+struct AttributeArray {
+  std::string name;
+  // One for each id; std::nullopt is null.
+  std::vector<std::optional<AttributeValue>> values;
+};
+
+inline constexpr std::chrono::seconds kDefaultClientWriteTimeout{30};
+
+// The rows of one atomic write. The views need to be valid only during the call that takes it.
+struct WriteBatch {
+  std::string_view index;
+  // At most 10,000, all distinct. A batch without ids returns the current revision.
+  std::span<const uint64_t> ids;
+  // Only for an upsert: [ids.size(), dimension].
+  std::span<const float> vectors;
+  // Not for a delete.
+  std::span<const AttributeArray> attributes;
+  // The elements of `ids` were cast from int64_t.
+  bool has_signed_ids = false;
+  // The embedding model of `vectors`. Empty selects the index's default tag.
+  std::string_view model_tag;
+  // A repetition of the call with this id changes nothing more. Empty selects a random one.
+  std::string_view request_id;
+  // Counted from the call, over all attempts.
+  std::chrono::microseconds timeout = kDefaultClientWriteTimeout;
+};
+
+// After kUnavailable, kDeadlineExceeded, kCancelled or kUnknown, the write may still take effect.
+// `error_message` then names the request id with which to repeat it.
+struct WriteResult {
+  ErrorCode code = ErrorCode::kOk;
+  std::string error_message;
+  // The write is durable, and every later query of this client includes it.
+  uint64_t revision = 0;
+  // Requests sent for this call, including retries.
+  uint32_t attempt_count = 0;
+
+  bool ok() const { return code == ErrorCode::kOk; }
+};
+
 // Sends each query to a node that holds its lists, and repeats it on another when that node
 // disconnects, is slow, falls silent or refuses. Thread-safe; share one client in a process.
 class Client {
@@ -151,8 +207,8 @@ class Client {
   // method throws.
   explicit Client(const ClientOptions& options);
 
-  // Finishes pending queries with kCancelled. Must not run in a callback, and a callback that
-  // receives kCancelled must not start a query.
+  // Finishes pending calls with kCancelled. Must not run in a callback, and a callback that
+  // receives kCancelled must not start another call.
   ~Client();
 
   // Waits until every connection is established, and returns false if `timeout` passes first.
@@ -178,6 +234,28 @@ class Client {
   // For bindings to other languages: like SearchAsync, for a serialized flashvec.v1.SearchRequest,
   // which must have a `timeout_us`. If it is malformed, `on_result` runs at once.
   void SearchSerialized(std::string_view request, std::function<void(SearchResult)> on_result);
+
+  // Each blocks until the write is durable, an error or the timeout, and repeats the request on
+  // other nodes meanwhile. An invalid row refuses the whole batch. Must not be called in a
+  // callback.
+  WriteResult Upsert(const WriteBatch& batch);
+  WriteResult Update(const WriteBatch& batch);
+  WriteResult Delete(const WriteBatch& batch);
+
+  // Blocks likewise, and returns a revision that includes every acknowledged write.
+  WriteResult GetRevision(std::string_view index,
+                          std::chrono::microseconds timeout = kDefaultClientWriteTimeout);
+
+  // Runs `on_result` exactly once: at once for a batch of inconsistent sizes or types, and
+  // otherwise on a thread of the client, which it must not block. Pending writes take effect in any
+  // order.
+  void WriteAsync(WriteOperation operation, const WriteBatch& batch,
+                  std::function<void(WriteResult)> on_result);
+
+  // For bindings: like WriteAsync, for a serialized flashvec.v1.WriteRequest, which must have a
+  // `timeout_us`. `vectors` are appended to those of the request, which saves copies.
+  void WriteSerialized(WriteOperation operation, std::string_view request,
+                       std::span<const float> vectors, std::function<void(WriteResult)> on_result);
 
  private:
   struct State;

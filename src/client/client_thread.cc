@@ -1,7 +1,6 @@
 #include "client/client_thread.h"
 
 #include <algorithm>
-#include <array>
 #include <future>
 #include <utility>
 
@@ -11,6 +10,7 @@
 #include <asio/post.hpp>
 
 #include "client/answer_validation.h"
+#include "client/error_result.h"
 #include "client/request_size.h"
 #include "client/search_messages.h"
 #include "flashvec/internal/peer.pb.h"
@@ -31,24 +31,11 @@ TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
   return deadline - std::clamp<Duration>((deadline - now) / 64, Duration::zero(), milliseconds(5));
 }
 
-ErrorCode ToErrorCode(absl::StatusCode code) {
-  using enum ErrorCode;
-  constexpr std::array kPublicCodes = {kCancelled,          kInvalidArgument,  kDeadlineExceeded,
-                                       kNotFound,           kPermissionDenied, kResourceExhausted,
-                                       kFailedPrecondition, kUnavailable,      kUnauthenticated};
-  const auto error_code = static_cast<ErrorCode>(code);
-  return absl::c_contains(kPublicCodes, error_code) ? error_code : kInternal;
-}
-
 SearchResult CreateCancelledResult() {
   return CreateErrorResult(absl::CancelledError("the client was destroyed"));
 }
 
 }  // namespace
-
-SearchResult CreateErrorResult(const absl::Status& error) {
-  return {.code = ToErrorCode(error.code()), .error_message = std::string(error.message())};
-}
 
 ClientThread::ClientThread(const ClientOptions& options,
                            const std::shared_ptr<const Security>& security, RouteDirectory& routes)

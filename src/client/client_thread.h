@@ -14,8 +14,6 @@
 
 namespace flashvec {
 
-SearchResult CreateErrorResult(const absl::Status& error);
-
 // The public methods are thread-safe.
 class ClientThread {
  public:

@@ -10,4 +10,7 @@ namespace flashvec {
 // report RESOURCE_EXHAUSTED, which callers take for overload and retry.
 absl::Status ValidateRequestSize(const v1::SearchRequest& request);
 
+// The same for a write with `row_count` ids and `byte_count` serialized bytes.
+absl::Status ValidateWriteSize(size_t row_count, size_t byte_count);
+
 }  // namespace flashvec

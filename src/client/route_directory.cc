@@ -47,6 +47,10 @@ Route RouteDirectory::RouteRequest(v1::SearchRequest& request) {
     route.recorded_epoch = epoch->second;
     request.set_min_epoch(std::max(request.min_epoch(), epoch->second));
   }
+  if (const auto revision = revisions_.find(request.index()); revision != revisions_.end()) {
+    route.recorded_revision = revision->second;
+    request.set_min_revision(std::max(request.min_revision(), revision->second));
+  }
   const auto entry = entries_.find({request.index(), request.model_tag(), request.version()});
   if (entry == entries_.end()) return route;
   entry->second.use_time = now;
@@ -80,12 +84,21 @@ void RouteDirectory::RecordAnswer(const v1::SearchRequest& request, const Route&
     uint64_t& epoch = epochs_[request.index()];
     epoch = std::max(epoch, response.epoch());
   }
+  if (response.revision() > route.recorded_revision) {
+    RecordRevision(request.index(), response.revision());
+  }
   if (response.version() != route.version) {
     RequestRefresh({request.index(), request.model_tag(), request.version()});
   }
   if (route.region) {
     cache_replicas_.RecordReplicas(*route.region, response.cache_replica_keys(), Clock::now());
   }
+}
+
+void RouteDirectory::RecordRevision(const std::string& index, uint64_t revision) {
+  const std::lock_guard lock(mutex_);
+  uint64_t& highest_revision = revisions_[index];
+  highest_revision = std::max(highest_revision, revision);
 }
 
 void RouteDirectory::RequestRefresh(VersionSelector selector) {

@@ -27,6 +27,8 @@ struct Route {
   uint64_t version = 0;
   // The highest epoch of the client's earlier answers. The caller's `min_epoch` may be higher.
   uint64_t recorded_epoch = 0;
+  // Likewise, of its earlier answers and writes.
+  uint64_t recorded_revision = 0;
   // The replicas of the query's homes, and the cache replicas of its region. Empty if the homes
   // are unknown.
   NodeKeys replicas;
@@ -43,18 +45,20 @@ struct VersionSelector {
   uint64_t version = 0;
 };
 
-// Keeps the epoch, the placement and the home tables of every index that is in use up to date. It
-// has its own thread and connection, so that no answer waits behind a download. Thread-safe, and no
-// method waits for the network.
+// Keeps the epoch, the revision, the placement and the home tables of every index that is in use up
+// to date. It has its own thread and connection, so that no answer waits behind a download.
+// Thread-safe, and no method waits for the network.
 class RouteDirectory {
  public:
   RouteDirectory(ClientOptions options, std::shared_ptr<const Security> security);
   ~RouteDirectory() { context_.stop(); }
 
-  // Also sets the `min_epoch` and `candidate_node_count` of `request`.
+  // Also sets the `min_epoch`, `min_revision` and `candidate_node_count` of `request`.
   Route RouteRequest(v1::SearchRequest& request);
   void RecordAnswer(const v1::SearchRequest& request, const Route& route,
                     const v1::SearchResponse& response);
+  // Later requests for `index` require at least `revision`.
+  void RecordRevision(const std::string& index, uint64_t revision);
 
   // Reads the placement at once, and from then on periodically while requests have `selector`.
   void RequestRefresh(VersionSelector selector);
@@ -102,6 +106,8 @@ class RouteDirectory {
   std::mutex mutex_;
   // The highest epoch that the client has seen of each index.
   absl::flat_hash_map<std::string, uint64_t> epochs_;
+  // The highest revision. Like the epoch, it continues if the index is dropped and built again.
+  absl::flat_hash_map<std::string, uint64_t> revisions_;
   // Only `thread_` inserts and erases elements.
   std::map<VersionSelector, Entry> entries_;
 

@@ -124,8 +124,8 @@ class Dispatcher::PendingCall {
   }
 
   CallResult Finish(absl::Status status) const {
-    return {std::move(status), answering_node_.value_or(0),
-            static_cast<uint32_t>(attempts_.size())};
+    return {std::move(status), answering_node_.value_or(0), static_cast<uint32_t>(attempts_.size()),
+            std::ranges::any_of(attempts_, &Attempt::has_unknown_outcome)};
   }
 
  private:
@@ -139,6 +139,7 @@ class Dispatcher::PendingCall {
     bool is_pending = true;
     bool has_connection_failed = false;
     bool has_unavailable_reply = false;
+    bool has_unknown_outcome = true;
   };
   struct Choice {
     Health health = Health::kHealthy;
@@ -264,6 +265,8 @@ class Dispatcher::PendingCall {
 
   void RecordReply(Attempt& attempt, const absl::StatusOr<std::string_view>& reply) {
     attempt.is_pending = false;
+    attempt.has_unknown_outcome =
+        absl::IsUnavailable(reply.status()) || absl::IsDeadlineExceeded(reply.status());
     if (answering_node_) return;
     reply_received_.Notify();
     Endpoint& endpoint = *attempt.endpoint;

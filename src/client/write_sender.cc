@@ -1,0 +1,165 @@
+#include "client/write_sender.h"
+
+#include <algorithm>
+#include <future>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_format.h>
+#include <asio/executor_work_guard.hpp>
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
+
+#include "client/error_result.h"
+#include "client/request_size.h"
+#include "flashvec/internal/peer.pb.h"
+#include "rpc/native/rpc_channel.h"
+#include "rpc/write_limits.h"
+#include "util/backoff.h"
+#include "util/random_id.h"
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
+
+constexpr RpcChannelOptions kChannelOptions = {
+    .role = Role::kQuery,
+    .limits = {.max_message_bytes = kMaxWriteRequestBytes,
+               .max_pending_output_bytes = 2 * kMaxWriteRequestBytes},
+    // A node sends nothing while it receives a request, which takes seconds on a slow link.
+    .keepalive_interval = std::chrono::seconds(5)};
+
+MethodNumber GetMethod(WriteOperation operation) {
+  if (operation == WriteOperation::kUpsert) return pb::NODE_METHOD_UPSERT;
+  return operation == WriteOperation::kDelete ? pb::NODE_METHOD_DELETE : pb::NODE_METHOD_UPDATE;
+}
+
+bool IsRetryable(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
+bool HasRows(const v1::WriteRequest& request) {
+  return !request.ids().empty() || !request.vectors().empty();
+}
+
+// The refusal of one attempt does not keep an earlier one from taking effect.
+absl::Status CreateUnknownOutcomeError(const absl::Status& cause, const v1::WriteRequest& request) {
+  if (!HasRows(request)) return cause;
+  return {
+      IsRetryable(cause) || absl::IsCancelled(cause) ? cause.code() : absl::StatusCode::kUnknown,
+      absl::StrFormat("the outcome of request_id '%s' is unknown: %s", request.request_id(),
+                      cause.message())};
+}
+
+absl::Status CreateCancelledError() { return absl::CancelledError("the client was destroyed"); }
+
+}  // namespace
+
+WriteSender::WriteSender(const ClientOptions& options, std::shared_ptr<const Security> security,
+                         RouteDirectory& routes)
+    : addresses_(options.addresses),
+      max_pending_count_(options.max_pending_query_count),
+      security_(std::move(security)),
+      routes_(routes),
+      thread_([this, work_guard = asio::make_work_guard(context_)] { context_.run(); }) {}
+
+void WriteSender::CancelWrites() {
+  std::packaged_task<void()> cancel([this] {
+    is_cancelled_ = true;
+    writes_.CancelAll();
+  });
+  asio::post(context_, std::move(cancel)).wait();
+}
+
+void WriteSender::SendWrite(WriteOperation operation, v1::WriteRequest request, TimePoint deadline,
+                            ResultCallback on_result) {
+  if (request.request_id().empty()) {
+    request.set_request_id(absl::StrFormat("%016x%016x", GenerateRandomId(), GenerateRandomId()));
+  }
+  asio::post(context_, [this, write = PendingWrite{operation, std::move(request), deadline},
+                        on_result = std::move(on_result)]() mutable {
+    absl::Status status =
+        is_cancelled_ ? CreateCancelledError()
+                      : ValidateWriteSize(write.request.ids_size(), write.request.ByteSizeLong());
+    if (writes_.GetRunningCount() >= max_pending_count_) {
+      status.Update(
+          absl::ResourceExhaustedError("the client has max_pending_query_count pending writes"));
+    }
+    if (!status.ok()) return on_result(CreateErrorResult<WriteResult>(status));
+    if (all_nodes_.empty()) ConnectToNodes();
+    writes_.AddTask(RunWrite(std::move(write), std::move(on_result)));
+  });
+}
+
+void WriteSender::ConnectToNodes() {
+  for (NodeIndex node = 0; node < addresses_.size(); ++node) {
+    dispatcher_.SetChannel(
+        node, RpcChannel::Create(context_, addresses_[node], security_, kChannelOptions).value());
+    all_nodes_.push_back(node);
+  }
+}
+
+Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
+  absl::Cleanup report_cancellation = [&] {
+    on_result(CreateErrorResult<WriteResult>(
+        CreateUnknownOutcomeError(CreateCancelledError(), write.request)));
+  };
+  absl::Status status = co_await DispatchWrite(write);
+  for (uint64_t retry_count = 0; IsRetryable(status); ++retry_count) {
+    const Duration delay = ComputeBackoff(kMinRetryDelay, kMaxRetryDelay, retry_count);
+    if (loop_.GetTime() + delay >= write.deadline) break;
+    co_await loop_.SleepFor(delay);
+    status = co_await DispatchWrite(write);
+  }
+  std::move(report_cancellation).Cancel();
+
+  WriteResult result{.revision = write.revision};
+  if (status.ok()) {
+    routes_.RecordRevision(write.request.index(), write.revision);
+  } else {
+    // Every node refuses an invalid request.
+    const bool is_definite = absl::IsInvalidArgument(status) || !write.has_unknown_outcome;
+    result = CreateErrorResult<WriteResult>(
+        is_definite ? status : CreateUnknownOutcomeError(status, write.request));
+  }
+  result.attempt_count = write.attempt_count;
+  on_result(std::move(result));
+}
+
+Task<absl::Status> WriteSender::DispatchWrite(PendingWrite& write) {
+  // Without `replicas`, RESOURCE_EXHAUSTED is not retried: it concerns the index, not the node.
+  CallOptions options{
+      .fallback_nodes = all_nodes_, .deadline = write.deadline, .allows_hedging = false};
+  const auto is_disconnected = [this](NodeIndex node) {
+    return dispatcher_.GetHealth(node) == Health::kDisconnected;
+  };
+  // A request without effects waits for the connection, so a failure leaves no unknown outcome.
+  if (std::ranges::all_of(all_nodes_, is_disconnected)) {
+    pb::GetNodeKeyRequest request;
+    pb::GetNodeKeyResponse response;
+    options.method = pb::NODE_METHOD_GET_NODE_KEY;
+    const CallResult call = co_await dispatcher_.Call(options, request, response);
+    if (!call.status.ok()) co_return call.status;
+  }
+  CallResult call;
+  if (HasRows(write.request)) {
+    v1::WriteResponse response;
+    options.method = GetMethod(write.operation);
+    call = co_await dispatcher_.Call(options, write.request, response);
+    write.revision = response.revision();
+  } else {
+    v1::GetRevisionRequest request;
+    request.set_index(write.request.index());
+    v1::GetRevisionResponse response;
+    options.method = pb::NODE_METHOD_GET_REVISION;
+    call = co_await dispatcher_.Call(options, request, response);
+    write.revision = response.revision();
+  }
+  write.attempt_count += call.attempt_count;
+  write.has_unknown_outcome |= call.has_unknown_outcome;
+  co_return call.status;
+}
+
+}  // namespace flashvec
