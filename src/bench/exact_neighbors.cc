@@ -10,6 +10,7 @@
 #include "build/stages/attributes.h"
 #include "build/stages/snapshot.h"
 #include "build/task/stored_rows.h"
+#include "index/encoding/distance_resolution.h"
 #include "index/kernels/exact_search.h"
 #include "util/parallel.h"
 #include "util/status.h"
@@ -51,6 +52,9 @@ absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
   GroundTruth ground_truth;
   for (ExactSearch& search : searches) {
     std::ranges::move(std::move(search).Finish(), std::back_inserter(ground_truth));
+  }
+  for (size_t row = 0; row < ground_truth.size(); ++row) {
+    SubtractOriginDistance(manifest.codec(), canonical_queries.row(row), ground_truth[row]);
   }
   return ground_truth;
 }

@@ -1,7 +1,6 @@
 #include "build/audit/answer_scoring.h"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -11,6 +10,8 @@
 #include "build/planning/build_layout.h"
 #include "build/stages/snapshot.h"
 #include "build/task/stored_rows.h"
+#include "index/encoding/distance_resolution.h"
+#include "index/kernels/distance_ties.h"
 #include "index/query/recall_scorer.h"
 #include "storage/objects/object_ref.h"
 #include "util/status.h"
@@ -92,14 +93,15 @@ absl::StatusOr<std::vector<double>> ScoreAnswers(const pb::VersionManifest& mani
         std::cmp_equal(answer.ids().size(), answer.k()) &&
         std::cmp_equal(last_results[index].size(), answers.answers(index).ids().size());
     answers.mutable_answers(index)->set_max_distance(
-        has_bound ? std::nextafter(last_results[index].back().distance, kInfinity) : kInfinity);
+        has_bound ? GetTieLimit(last_results[index].back().distance) : kInfinity);
   }
 
-  ASSIGN_OR_RETURN(const GroundTruth exact_neighbors,
+  ASSIGN_OR_RETURN(GroundTruth exact_neighbors,
                    find_neighbors(pb::TASK_SEARCH_EXACTLY, "search-exactly"));
   std::vector<double> recalls(exact_neighbors.size());
   for (int index = 0; index < sample.answers().size(); ++index) {
     const pb::SampledAnswer& answer = sample.answers(index);
+    SubtractOriginDistance(manifest.codec(), answer.query(), exact_neighbors[index]);
     recalls[index] = RecallScorer(exact_neighbors[index]).ComputeRecall(answer.ids(), answer.k());
   }
   return recalls;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "index/kernels/distance_ties.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -71,9 +72,10 @@ std::vector<uint64_t> QueryEvaluator::ListNearestIds(size_t count) const {
 
 RecallScorer QueryEvaluator::CreateScorer(size_t max_k,
                                           const absl::flat_hash_set<uint64_t>& excluded_ids) const {
-  size_t depth = std::min(exact_neighbors_.size(), max_k + excluded_ids.size() + 1);
+  const size_t count = std::min(exact_neighbors_.size(), max_k + excluded_ids.size() + 1);
+  size_t depth = count;
   while (depth < exact_neighbors_.size() &&
-         exact_neighbors_[depth].distance == exact_neighbors_[depth - 1].distance) {
+         exact_neighbors_[depth].distance <= GetTieLimit(exact_neighbors_[count - 1].distance)) {
     ++depth;
   }
   return {exact_neighbors_.first(depth),

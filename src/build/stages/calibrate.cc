@@ -16,6 +16,7 @@
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "index/codec_selection/codec_selection.h"
+#include "index/encoding/distance_resolution.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -60,6 +61,16 @@ absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context
       state.round() == pb::CALIBRATION_ROUND_GATE) {
     ASSIGN_OR_RETURN(filter_cases, ReadFilterCases(context, block, manifest.codec().attributes()));
   }
+  ASSIGN_OR_RETURN(GroundTruth exact_neighbors, ReadExactNeighbors(context));
+  for (size_t row = 0; row < exact_neighbors.size(); ++row) {
+    const std::span<const float> query = queries.vectors.row(row);
+    SubtractOriginDistance(manifest.codec(), query, exact_neighbors[row]);
+    if (filter_cases.empty()) continue;
+    for (FilterCase& filter_case : filter_cases[row]) {
+      SubtractOriginDistance(manifest.codec(), query, filter_case.exact_neighbors);
+    }
+  }
+  queries.exact_neighbors = exact_neighbors;
   queries.filter_cases = filter_cases;
   LocalSearcher searcher = source->CreateSearcher();
   return MeasureCalibrationQueries(state, searcher, queries, context.stop_token());
@@ -142,10 +153,8 @@ absl::Status RunMeasureTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const pb::CalibrationState state, ReadState(context));
   ASSIGN_OR_RETURN(const auto block,
                    context.ReadMessage<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK, first_query - offset));
-  ASSIGN_OR_RETURN(const GroundTruth exact_neighbors, ReadExactNeighbors(context));
   CalibrationQueries queries{first_query,
-                             ViewFloatMatrix(block.vectors()).SliceRows(offset, query_count),
-                             exact_neighbors};
+                             ViewFloatMatrix(block.vectors()).SliceRows(offset, query_count)};
   if (!block.own_ids().empty()) queries.own_ids = {block.own_ids().data() + offset, query_count};
   if (!block.weights().empty()) queries.weights = {block.weights().data() + offset, query_count};
   Denylist denylist;

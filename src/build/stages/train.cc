@@ -4,6 +4,7 @@
 #include "build/calibration/exclusion_curve.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/space/row_sample.h"
 #include "build/stages/attributes.h"
 #include "build/stages/precise_lists.h"
 #include "build/stages/stage_products.h"
@@ -13,6 +14,8 @@
 #include "build/task/shuffle.h"
 #include "index/clustering/training_queries.h"
 #include "index/codec_selection/codec_selection.h"
+#include "index/encoding/distance_resolution.h"
+#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -86,6 +89,27 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& 
        .precision_step = context.input().round()});
 }
 
+// Fails if the nodes would refuse most queries: the real ones, or else the rows of `sample`.
+absl::Status CheckDistanceResolution(const TaskContext& context, const pb::Codec& codec,
+                                     MatrixView sample) {
+  sample = sample.SliceRows(0, std::min(sample.row_count(), kRowSampleSize));
+  pb::FloatMatrix log;
+  MatrixView queries = sample;
+  if (context.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
+    ASSIGN_OR_RETURN(log, context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
+    queries = ViewFloatMatrix(log);
+  }
+  const DistanceResolution resolution(codec, sample);
+  size_t refused_count = 0;
+  for (size_t row = 0; row < queries.row_count(); ++row) {
+    const absl::Status status = resolution.CheckQuery(queries.row(row));
+    if (!status.ok() && ++refused_count > queries.row_count() / 2) {
+      return AddContext(status, "most sample queries would be refused");
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<StagePlan> PlanTrainStage(BuildHistory& history) {
@@ -114,6 +138,7 @@ absl::Status RunTrainCodecTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample));
   pb::Codec proto = codec.ToProto();
+  RETURN_IF_ERROR(CheckDistanceResolution(context, proto, sample.vectors));
   ChooseValueLists(context.spec(), proto);
   ChoosePreciseLists(context.spec(), context.layout().vector_count(), GetRawType(context), proto);
   return context.WriteMessage(pb::BLOB_CODEC, 0, proto);

@@ -15,8 +15,9 @@ namespace {
 // is itself an estimate, so at least this share of the variance is assumed to remain.
 constexpr double kMinOrthogonalShare = 0.1;
 
-// The 16-bit coefficients of a Transform change an inner product by about this share. That error
-// differs between transforms, and dominates for rows far from the origin.
+// The 16-bit coefficients of a Transform change a distance by about this share. That error
+// differs between transforms, and dominates for rows far from the origin under the inner
+// product, and otherwise for queries far from the rows.
 constexpr double kRelativeTransformError = 0x1p-16;
 
 double ComputeSquare(double value) { return value * value; }
@@ -82,8 +83,9 @@ void EstimateResidualErrors(const Codec& codec, const char* list,
   const auto* columns = reinterpret_cast<const uint8_t*>(list + codec.layout().factors_offset);
   const double distance_scale = metric == kCosine ? 0.5 : 1;
   const double transform_variance =
-      metric == kInnerProduct ? ComputeSquare(kRelativeTransformError * scratch.reference_distance)
-                              : 0;
+      metric == kInnerProduct || codec.transforms().size() > 1
+          ? ComputeSquare(kRelativeTransformError * scratch.reference_distance)
+          : 0;
   for (size_t i = 0; i < distances.size(); ++i) {
     uint32_t factors = 0;
     for (size_t byte = factor_bytes; byte-- > 0;) {

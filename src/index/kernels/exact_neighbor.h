@@ -16,7 +16,7 @@ struct ExactNeighbor {
   uint64_t id = 0;
 
   bool operator==(const ExactNeighbor&) const = default;
-  // Ties are ordered by a hash of the id, so that the first of them are a uniform sample of all.
+  // Equal distances are ordered by a hash of the id, so that the first are a uniform sample.
   std::partial_ordering operator<=>(const ExactNeighbor& other) const {
     if (distance != other.distance) return distance <=> other.distance;
     return MixBits(id) <=> MixBits(other.id);
@@ -26,7 +26,7 @@ struct ExactNeighbor {
 // For each query, its exact neighbors in ascending order.
 using GroundTruth = std::vector<std::vector<ExactNeighbor>>;
 
-// Ground truth for k results also has up to this many further neighbors at the k-th distance.
+// Ground truth for k results also has up to this many further neighbors that tie with the k-th.
 inline constexpr size_t kMaxTieCount = 16'384;
 
 }  // namespace flashvec

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -10,6 +9,7 @@
 #include <absl/log/check.h>
 
 #include "index/kernels/dense_kernels.h"
+#include "index/kernels/distance_ties.h"
 #include "index/kernels/selection.h"
 
 namespace flashvec {
@@ -38,15 +38,6 @@ double SumTerms(std::span<const float> left, std::span<const float> right, Funct
   return sum;
 }
 
-// Unit vectors are rounded to float32, so further bits of their distance would order equal cosines.
-constexpr int kCosineDistanceBitCount = 20;
-
-double RoundCosineDistance(double distance) {
-  constexpr uint64_t kUnit = uint64_t{1}
-                             << (std::numeric_limits<double>::digits - kCosineDistanceBitCount);
-  return std::bit_cast<double>((std::bit_cast<uint64_t>(distance) + kUnit / 2) & ~(kUnit - 1));
-}
-
 double ComputeMaxNorm(MatrixView vectors) {
   double squared_norm = 0;
   for (size_t row = 0; row < vectors.row_count(); ++row) {
@@ -61,7 +52,7 @@ double ComputeMaxNorm(MatrixView vectors) {
 float GetFloat32Threshold(Metric metric, MatrixView query, double max_norm, double distance) {
   constexpr double kUnderflowError = 1e-30;
   const double relative_error = static_cast<double>(query.dimension() + 4) * 0x1p-23;
-  if (metric == kCosine) distance *= 2 * (1 + 1.0 / (1 << kCosineDistanceBitCount));
+  if (metric == kCosine) distance *= 2;
   const double magnitude = metric == kInnerProduct ? ComputeMaxNorm(query) * max_norm : distance;
   return static_cast<float>(distance + relative_error * magnitude + kUnderflowError);
 }
@@ -74,19 +65,17 @@ double ComputeExactDistance(Metric metric, std::span<const float> left,
     return -SumTerms(left, right, [](double a, double b) { return a * b; });
   }
   const double sum = SumTerms(left, right, [](double a, double b) { return (a - b) * (a - b); });
-  return metric == kCosine ? RoundCosineDistance(sum / 2) : sum;
+  return metric == kCosine ? sum / 2 : sum;
 }
 
 ExactNeighbor KeepNearest(size_t k, size_t max_tie_count, std::vector<ExactNeighbor>& neighbors) {
   if (neighbors.size() < k) return kNoBound;
   const auto kth = neighbors.begin() + static_cast<ptrdiff_t>(k - 1);
   std::nth_element(neighbors.begin(), kth, neighbors.end());
-  const double distance = kth->distance;
-  const auto is_farther = [distance](const ExactNeighbor& other) {
-    return other.distance > distance;
-  };
+  const double limit = GetTieLimit(kth->distance);
+  const auto is_farther = [limit](const ExactNeighbor& other) { return other.distance > limit; };
   neighbors.erase(std::remove_if(kth + 1, neighbors.end(), is_farther), neighbors.end());
-  if (neighbors.size() < k + max_tie_count) return {std::nextafter(distance, kNoBound.distance), 0};
+  if (neighbors.size() < k + max_tie_count) return {std::nextafter(limit, kNoBound.distance), 0};
   std::nth_element(kth, kth + static_cast<ptrdiff_t>(max_tie_count), neighbors.end());
   neighbors.resize(k + max_tie_count);
   return neighbors.back();

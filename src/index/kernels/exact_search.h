@@ -12,8 +12,7 @@
 
 namespace flashvec {
 
-// The distance between canonical vectors that ExactSearch reports. Under cosine it has 20
-// significant bits.
+// The distance between canonical vectors that ExactSearch reports.
 double ComputeExactDistance(Metric metric, std::span<const float> left,
                             std::span<const float> right);
 
@@ -35,7 +34,7 @@ class ExactSearch {
   void AddVectors(MatrixView vectors, uint64_t first_id);
 
   // Returns for each query its min(k, vectors added) nearest neighbors and up to `max_tie_count`
-  // more at the k-th distance, in ascending order.
+  // more that tie with the k-th (see distance_ties.h), in ascending order.
   GroundTruth Finish() &&;
   // The same neighbors in an unspecified order, without the cost of sorting.
   GroundTruth FinishUnordered() &&;

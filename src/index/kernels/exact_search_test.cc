@@ -74,7 +74,7 @@ TEST(ExactSearchTiesTest, OrdersInnerProductsThatAreEqualInFloat32) {
     vectors.row(row)[row % 64] += static_cast<float>(row) / 128;
   }
   const GroundTruth neighbors =
-      SearchExactly(kInnerProduct, vectors, vectors.view().SliceRows(0, 1), 10, kMaxTieCount);
+      SearchExactly(kInnerProduct, vectors, vectors.view().SliceRows(0, 1), 10);
   ASSERT_EQ(neighbors[0].size(), 10U);
   for (size_t rank = 0; rank < 10; ++rank) EXPECT_EQ(neighbors[0][rank].id, 99 - rank);
 }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
@@ -26,14 +27,15 @@ class RecallScorer {
 
   // The number of the first k of the distinct `ids` that are eligible and no farther than the k-th
   // eligible neighbor, divided by k. `k` is reduced to the number of eligible neighbors, as in an
-  // index of fewer than k vectors; with none, recall is 1.
+  // index of fewer than k vectors; with none, recall is 1. A farther id that ties with the k-th
+  // neighbor (see distance_ties.h) counts in place of a missing neighbor that also does.
   //
   // If more than kMaxTieCount vectors tie with the k-th, the exact neighbors decide a uniform
-  // sample of `ids`. The others count as ties at that sample's rate, which is 1 for an empty
-  // sample.
+  // sample of `ids`, which is empty unless those distances are equal. The others count as ties at
+  // that sample's rate, which is 1 for an empty sample.
   double ComputeRecall(std::span<const uint64_t> ids, size_t k) const;
 
-  // The indices, among the eligible neighbors, of those at one distance.
+  // The indices, among the eligible neighbors, of those that tie with one of them.
   struct TieGroup {
     uint32_t begin = 0;
     uint32_t end = 0;  // UINT32_MAX for more than kMaxTieCount ties.
@@ -43,16 +45,16 @@ class RecallScorer {
 
  private:
   // Ties of which the exact neighbors hold only those up to `last_neighbor`.
-  struct SampledTies {
-    uint32_t rank = 0;
+  struct TruncatedTies {
     ExactNeighbor last_neighbor;
+    bool is_uniform_sample = false;
   };
 
-  double EstimateUnlistedTieCount(const SampledTies& ties, std::span<const uint64_t> ids) const;
+  double EstimateUnlistedTieCount(const TruncatedTies& ties, std::span<const uint64_t> ids) const;
 
-  // For each eligible neighbor, the number of eligible neighbors that are strictly nearer.
-  absl::flat_hash_map<uint64_t, uint32_t> rank_by_id_;
-  std::optional<SampledTies> sampled_ties_;
+  std::vector<double> distances_;                        // Of the eligible neighbors, ascending.
+  absl::flat_hash_map<uint64_t, uint32_t> index_by_id_;  // Into `distances_`.
+  std::optional<TruncatedTies> truncated_ties_;
 };
 
 }  // namespace flashvec

@@ -52,6 +52,24 @@ TEST(RecallScorerTest, RoundingOfUnitVectorsBreaksNoCosineTie) {
   }
 }
 
+TEST(RecallScorerTest, FartherTieReplacesOnlyANeighborThatAlsoTies) {
+  const RecallScorer scorer(Neighbors{{-3, 10}, {-2, 11}, {-2 + 1e-7, 12}, {-2 + 1e-5, 13}});
+  EXPECT_EQ(scorer.ComputeRecall(Ids{10, 12}, 2), 1);
+  EXPECT_EQ(scorer.ComputeRecall(Ids{11, 12}, 2), 0.5);
+  EXPECT_EQ(scorer.ComputeRecall(Ids{10, 13}, 2), 0.5);
+}
+
+TEST(RecallScorerTest, CountsMoreNearDuplicatesThanTheLimitAsTies) {
+  Matrix vectors(2 * kMaxTieCount, 1);
+  for (size_t row = 0; row < vectors.row_count(); ++row) {
+    vectors.row(row)[0] = -1e-12F * static_cast<float>(row);
+  }
+  Matrix query(1, 1);
+  query.row(0)[0] = 1;
+  const RecallScorer scorer(SearchExactly(kL2, vectors, query, 10, kMaxTieCount)[0]);
+  EXPECT_EQ(scorer.ComputeRecall(MakeIdRange(vectors.row_count() - 10, 10), 10), 1);
+}
+
 TEST(RecallScorerTest, LimitsKToTheExactNeighbors) {
   EXPECT_EQ(RecallScorer(Neighbors{{1, 10}}).ComputeRecall(Ids{10}, 1000), 1);
   EXPECT_EQ(RecallScorer(Neighbors{}).ComputeRecall({}, 5), 1);

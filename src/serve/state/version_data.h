@@ -12,6 +12,7 @@
 #include "flashvec/internal/manifest.pb.h"
 #include "index/attributes/code_filter.h"
 #include "index/encoding/codec.h"
+#include "index/encoding/distance_resolution.h"
 #include "index/query/probe_model.h"
 #include "index/query/query_plan.h"
 #include "index/routing/router.h"
@@ -28,7 +29,7 @@ class VersionData {
                                                                  const pb::ObjectRef& manifest_ref);
 
   VersionData(pb::VersionManifest manifest, Codec codec, Router router, ShardMap shard_map,
-              ProbeModel probe_model);
+              ProbeModel probe_model, MatrixView sampled_rows);
 
   const pb::VersionManifest& manifest() const { return manifest_; }
   uint64_t version() const { return manifest_.version(); }
@@ -38,6 +39,7 @@ class VersionData {
   const ShardMap& shard_map() const { return shard_map_; }
   uint64_t home_table_checksum() const { return home_table_checksum_; }
   const ProbeModel& probe_model() const { return probe_model_; }
+  const DistanceResolution& distance_resolution() const { return distance_resolution_; }
 
   RoutingData GetRoutingData() const {
     RoutingData routing = CreateRoutingData(manifest_, codec_);
@@ -68,6 +70,7 @@ class VersionData {
   const Router router_;
   const ShardMap shard_map_;
   const ProbeModel probe_model_;
+  const DistanceResolution distance_resolution_;
   std::vector<uint64_t> shard_ids_;
   mutable std::vector<std::atomic<uint64_t>> shard_loads_;
 };
