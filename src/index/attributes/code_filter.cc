@@ -13,7 +13,7 @@
 namespace flashvec {
 namespace {
 
-using CodeRanges = std::vector<CodeRange>;
+using KeyRanges = std::vector<KeyRange>;
 
 absl::StatusOr<int> FindColumn(const AttributeColumns& columns, std::string_view name) {
   std::vector<std::string_view> names;
@@ -27,9 +27,8 @@ absl::StatusOr<int> FindColumn(const AttributeColumns& columns, std::string_view
                                     : "has only '" + absl::StrJoin(names, "', '") + "'"));
 }
 
-// The range is empty, at the value's position, if no row has the value.
-absl::StatusOr<CodeRange> FindValue(const pb::AttributeColumn& column,
-                                    const v1::AttributeValue& value) {
+absl::StatusOr<std::string> MakeValueKey(const pb::AttributeColumn& column,
+                                         const v1::AttributeValue& value) {
   std::string key;
   if (value.has_bool_value()) key = MakeBooleanKey(value.bool_value());
   if (value.has_int_value()) key = MakeIntegerKey(value.int_value());
@@ -39,40 +38,46 @@ absl::StatusOr<CodeRange> FindValue(const pb::AttributeColumn& column,
     return absl::InvalidArgumentError(
         absl::StrFormat("a value has type %s; expected %s", type, expected));
   }
-  return FindCodeRange(column, key, key);
+  return key;
 }
 
-// `ranges` are ascending and disjoint, as is the result. Both may have empty ranges.
-CodeRanges ComplementRanges(const CodeRanges& ranges, uint64_t max_code) {
-  CodeRanges gaps = {{0, max_code}};
-  for (const CodeRange& range : ranges) {
-    gaps.back().upper = range.lower;
-    gaps.push_back({range.upper, max_code});
+// `ranges` are ascending and disjoint, as is the result.
+KeyRanges ComplementRanges(const KeyRanges& ranges) {
+  KeyRanges gaps = {KeyRange::CreateUnbounded()};
+  for (const KeyRange& range : ranges) {
+    KeyBound end = std::exchange(gaps.back().upper, range.lower);
+    gaps.push_back({range.upper, std::move(end)});
   }
   return gaps;
 }
 
-CodeRanges IntersectRanges(const CodeRanges& left, const CodeRanges& right) {
-  CodeRanges result;
+// The arguments may have empty ranges, but the result has none.
+template <typename Range>
+std::vector<Range> IntersectRanges(const std::vector<Range>& left,
+                                   const std::vector<Range>& right) {
+  std::vector<Range> result;
   for (size_t i = 0, j = 0; i < left.size() && j < right.size();) {
-    const CodeRange common{std::max(left[i].lower, right[j].lower),
-                           std::min(left[i].upper, right[j].upper)};
-    if (common.lower < common.upper) result.push_back(common);
+    const auto& lower = std::max(left[i].lower, right[j].lower);
+    const auto& upper = std::min(left[i].upper, right[j].upper);
+    if (lower < upper) result.push_back({lower, upper});
     ++(left[i].upper < right[j].upper ? i : j);
   }
   return result;
 }
 
-absl::StatusOr<CodeRanges> CompileCondition(const pb::AttributeColumn& column,
-                                            const v1::FilterCondition& condition) {
-  CodeRanges values;
+absl::StatusOr<KeyRanges> CompileCondition(const pb::AttributeColumn& column,
+                                           const v1::FilterCondition& condition) {
+  std::vector<std::string> keys;
   for (const v1::AttributeValue& value : condition.values()) {
-    ASSIGN_OR_RETURN(values.emplace_back(), FindValue(column, value));
+    ASSIGN_OR_RETURN(keys.emplace_back(), MakeValueKey(column, value));
   }
-  const auto get_bounds = [](CodeRange range) { return std::pair(range.lower, range.upper); };
-  std::ranges::sort(values, {}, get_bounds);
-  values.erase(std::ranges::unique(values, {}, get_bounds).begin(), values.end());
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  KeyRanges values;
+  values.reserve(keys.size());
+  for (const std::string& key : keys) values.push_back({{key}, {key, /*is_after=*/true}});
 
+  const KeyRange all_keys = KeyRange::CreateUnbounded();
   const v1::FilterOperator op = condition.op();
   const bool takes_set = op == v1::FILTER_OPERATOR_IN || op == v1::FILTER_OPERATOR_NIN;
   if (!takes_set && condition.values_size() != 1) {
@@ -85,15 +90,15 @@ absl::StatusOr<CodeRanges> CompileCondition(const pb::AttributeColumn& column,
       return values;
     case v1::FILTER_OPERATOR_NE:
     case v1::FILTER_OPERATOR_NIN:
-      return ComplementRanges(values, column.max_code());
+      return ComplementRanges(values);
     case v1::FILTER_OPERATOR_LT:
-      return CodeRanges{{0, values[0].lower}};
+      return KeyRanges{{all_keys.lower, values[0].lower}};
     case v1::FILTER_OPERATOR_LTE:
-      return CodeRanges{{0, values[0].upper}};
+      return KeyRanges{{all_keys.lower, values[0].upper}};
     case v1::FILTER_OPERATOR_GT:
-      return CodeRanges{{values[0].upper, column.max_code()}};
+      return KeyRanges{{values[0].upper, all_keys.upper}};
     case v1::FILTER_OPERATOR_GTE:
-      return CodeRanges{{values[0].lower, column.max_code()}};
+      return KeyRanges{{values[0].lower, all_keys.upper}};
     default:
       return absl::InvalidArgumentError(absl::StrFormat("op %d is not a FilterOperator", op));
   }
@@ -141,11 +146,18 @@ absl::StatusOr<CodeFilter> CodeFilter::Compile(const AttributeColumns& columns,
   CodeFilter result;
   for (const v1::FilterCondition& condition : filter.conditions()) {
     ASSIGN_OR_RETURN(const int index, FindColumn(columns, condition.attribute()));
-    const absl::StatusOr<CodeRanges> ranges = CompileCondition(columns[index], condition);
+    const absl::StatusOr<KeyRanges> ranges = CompileCondition(columns[index], condition);
     if (!ranges.ok()) {
       return AddContext(ranges.status(), "filter on attribute '" + condition.attribute() + "'");
     }
-    result.AddCondition(columns, index, *ranges);
+    std::vector<CodeRange> code_ranges;
+    for (const auto& [lower, upper] : *ranges) {
+      code_ranges.push_back(
+          {CountPrecedingCodes(columns[index], lower), CountPrecedingCodes(columns[index], upper)});
+    }
+    result.AddCondition(columns, index, code_ranges);
+    ColumnFilter& column = *std::ranges::find(result.columns_, index, &ColumnFilter::column_index);
+    column.key_ranges = IntersectRanges(column.key_ranges, *ranges);
   }
   return result;
 }
@@ -161,15 +173,72 @@ void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
       column->ranges.size() > 1 &&
       columns[column_index].max_code() > GetBucketCount(columns, columns[column_index]);
   column->row_share = EstimateRowShare(columns[column_index], *column);
-  if (!HasValueLists(columns[column_index])) return;
-  if (!value_group_ || column->row_share < value_group_share_) {
-    value_group_share_ = column->row_share;
-    value_group_ = std::count_if(columns.begin(), columns.begin() + column_index, HasValueLists);
+  ConsiderValueLists(columns, *column);
+}
+
+void CodeFilter::ConsiderValueLists(const AttributeColumns& columns, const ColumnFilter& column) {
+  if (!HasValueLists(columns[column.column_index]) || column.has_matching_updates) return;
+  if (!value_group_ || column.row_share < value_group_share_) {
+    value_group_share_ = column.row_share;
+    value_group_ =
+        std::count_if(columns.begin(), columns.begin() + column.column_index, HasValueLists);
+  }
+}
+
+std::vector<float> CodeFilter::EstimateUpdatedShares(const AttributeColumns& columns,
+                                                     std::span<const ColumnUpdates> updates,
+                                                     uint64_t row_count) const {
+  const auto to_share = [row_count](uint64_t count) {
+    return std::min(1.0, static_cast<double>(count) / static_cast<double>(row_count));
+  };
+  std::vector<float> shares(columns_.size());
+  std::ranges::transform(columns_, shares.begin(), [&](const ColumnFilter& column) {
+    const ColumnUpdates& column_updates = updates[column.column_index];
+    if (column_updates.IsEmpty()) return 0.0;
+    const uint64_t matching_count =
+        column_updates.CountRowsInRanges(columns[column.column_index], column.key_ranges);
+    if (matching_count == 0) return 0.0;
+    return to_share(matching_count) +
+           column.row_share * (1 - to_share(column_updates.updated_row_count()));
+  });
+  return shares;
+}
+
+void CodeFilter::ApplyUpdates(const AttributeColumns& columns,
+                              std::span<const ColumnUpdates> updates, uint64_t revision,
+                              std::span<const float> updated_shares) {
+  revision_ = revision;
+  updated_shares_.assign(updated_shares.begin(), updated_shares.end());
+  value_group_.reset();
+  value_group_share_ = 1;
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    ColumnFilter& column = columns_[i];
+    if (!updates[column.column_index].IsEmpty()) column.updates = &updates[column.column_index];
+    column.has_matching_updates = column.updates != nullptr && updated_shares[i] > 0;
+    if (column.has_matching_updates) column.row_share = updated_shares[i];
+    ConsiderValueLists(columns, column);
   }
 }
 
 bool CodeFilter::IsUnsatisfiable() const {
-  return std::ranges::any_of(columns_, [](const auto& column) { return column.ranges.empty(); });
+  return std::ranges::any_of(columns_, [](const ColumnFilter& column) {
+    return column.ranges.empty() && !column.has_matching_updates;
+  });
+}
+
+bool CodeFilter::MatchesWrittenRow(uint64_t id, std::string_view tuple,
+                                   uint64_t row_revision) const {
+  return std::ranges::all_of(columns_, [&](const ColumnFilter& column) {
+    if (column.updates != nullptr) {
+      const RecordHandle update = column.updates->latest_updates().FindValue(id);
+      if (const auto key = column.updates->FindKey(update, row_revision, revision_)) {
+        return column.ContainsKey(*key);
+      }
+    }
+    std::string_view rest = tuple;
+    for (int i = 0; i < column.column_index; ++i) ConsumeKey(rest);
+    return column.ContainsKey(ConsumeKey(rest));
+  });
 }
 
 bool CodeFilter::MatchesRow(std::span<const uint64_t> codes) const {

@@ -13,6 +13,7 @@
 
 #include "flashvec/v1/search.pb.h"
 #include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/column_updates.h"
 
 namespace flashvec {
 
@@ -40,12 +41,23 @@ struct ColumnFilter {
     const auto range = std::ranges::lower_bound(ranges, code, {}, &CodeRange::upper);
     return range != ranges.end() && range->lower < code;
   }
+  bool ContainsKey(std::string_view key) const {
+    const auto range = std::ranges::partition_point(
+        key_ranges, [key](const KeyRange& other) { return other.upper.Precedes(key); });
+    return range != key_ranges.end() && range->lower.Precedes(key);
+  }
 
   int column_index = 0;
   std::vector<CodeRange> ranges;  // Non-empty, disjoint and ascending.
   // See CodeFilter::IsFragmented.
   bool is_fragmented = false;
   double row_share = 1;  // See EstimateRowShare.
+  // Like `ranges`, but also for the values that the dictionary lacks. Set by CodeFilter::Compile.
+  std::vector<KeyRange> key_ranges = {KeyRange::CreateUnbounded()};
+  // Null if the column has none.
+  const ColumnUpdates* updates = nullptr;
+  // An update may have made a row match. No value list or summary then tells where it is.
+  bool has_matching_updates = false;
 };
 
 // The buckets in a list's histogram of one attribute; see group_summary.h.
@@ -67,6 +79,19 @@ class CodeFilter {
   void AddCondition(const AttributeColumns& columns, int column_index,
                     const std::vector<CodeRange>& ranges);
 
+  // Returns for each of columns() the share of the `row_count` rows of the lists that it accepts
+  // after `updates`, or 0 if no update meets it. `updates` has one element for each attribute.
+  std::vector<float> EstimateUpdatedShares(const AttributeColumns& columns,
+                                           std::span<const ColumnUpdates> updates,
+                                           uint64_t row_count) const;
+  // Makes the filter see the `updates` up to `revision`, which must outlive it. `updated_shares` is
+  // the result of EstimateUpdatedShares at exactly that revision.
+  void ApplyUpdates(const AttributeColumns& columns, std::span<const ColumnUpdates> updates,
+                    uint64_t revision, std::span<const float> updated_shares);
+  // Those of ApplyUpdates, or 0 and empty.
+  uint64_t revision() const { return revision_; }
+  std::span<const float> updated_shares() const { return updated_shares_; }
+
   std::span<const ColumnFilter> columns() const { return columns_; }
 
   // Among the groups of value lists that each partition has, the index of the one with the fewest
@@ -84,11 +109,17 @@ class CodeFilter {
 
   // `codes` has one element for each attribute of the version.
   bool MatchesRow(std::span<const uint64_t> codes) const;
+  // For the row `id` that was written with the attributes `tuple` at `row_revision`.
+  bool MatchesWrittenRow(uint64_t id, std::string_view tuple, uint64_t row_revision) const;
 
  private:
+  void ConsiderValueLists(const AttributeColumns& columns, const ColumnFilter& column);
+
   std::vector<ColumnFilter> columns_;
   std::optional<uint32_t> value_group_;
   double value_group_share_ = 1;
+  uint64_t revision_ = 0;
+  std::vector<float> updated_shares_;
 };
 
 }  // namespace flashvec

@@ -21,6 +21,7 @@ void ExpectExactConditions(const pb::AttributeColumn& column, std::span<const in
       condition.add_values()->set_int_value(bound);
       ASSERT_OK_AND_ASSIGN(const CodeFilter filter, CodeFilter::Compile(columns, message));
       EXPECT_FALSE(filter.MatchesRow(std::vector<uint64_t>{0}));
+      EXPECT_FALSE(filter.columns()[0].ContainsKey(""));
       for (const int64_t value : values) {
         std::string tuple;
         ASSERT_TRUE(AppendKey(MakeIntegerKey(value), tuple).ok());
@@ -30,6 +31,7 @@ void ExpectExactConditions(const pb::AttributeColumn& column, std::span<const in
                                  (value < bound), value <= bound, (value > bound), value >= bound};
         EXPECT_EQ(filter.MatchesRow(codes), expected[op - 1])
             << value << " op " << op << " " << bound;
+        EXPECT_EQ(filter.MatchesWrittenRow(/*id=*/0, tuple, /*row_revision=*/1), expected[op - 1]);
       }
     }
   }

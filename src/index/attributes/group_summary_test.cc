@@ -66,8 +66,8 @@ TEST(GroupSummaryTest, SharesEstimateTheEligibleEntriesAndExcludeNone) {
                                                {{0, {{1, 3}}}, {1, {{0, 5000}}}}};
   for (const std::vector<ColumnFilter>& conditions : filters) {
     CodeFilter filter;
-    for (const auto& [column, ranges, is_fragmented, row_share] : conditions) {
-      filter.AddCondition(codec.ToProto().attributes(), column, ranges);
+    for (const ColumnFilter& column : conditions) {
+      filter.AddCondition(codec.ToProto().attributes(), column.column_index, column.ranges);
     }
     std::vector<float> shares;
     EstimateEligibleShares(codec, filter, std::array{&std::as_const(block)}, candidates, shares);

@@ -1,6 +1,7 @@
 #include "index/scan/entry_filter.h"
 
 #include <numeric>
+#include <utility>
 
 #include "index/attributes/code_filter.h"
 #include "index/encoding/packed_ids.h"
@@ -20,6 +21,13 @@ void KeepPositions(const char* codes, size_t code_bits, Predicate accepts_code,
   positions.resize(end - positions.data());
 }
 
+// The packed codes, and their width in bits.
+std::pair<const char*, size_t> GetColumnCodes(const Codec& codec, const ColumnFilter& column,
+                                              const char* list) {
+  return {list + codec.layout().attribute_offsets[column.column_index],
+          GetIdWidth(codec.ToProto().attributes(column.column_index).max_code())};
+}
+
 }  // namespace
 
 size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, const char* list,
@@ -28,8 +36,8 @@ size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, co
   positions_.resize(entry_count);
   std::iota(positions_.begin(), positions_.end(), 0);
   for (const ColumnFilter& column : filter.columns()) {
-    const char* codes = list + codec.layout().attribute_offsets[column.column_index];
-    const size_t bits = GetIdWidth(codec.ToProto().attributes(column.column_index).max_code());
+    if (column.has_matching_updates) continue;
+    const auto [codes, bits] = GetColumnCodes(codec, column, list);
     if (column.ranges.size() == 1) {
       const auto is_in_range = [range = column.ranges[0]](uint64_t code) {
         return range.upper - code < range.upper - range.lower;
@@ -40,7 +48,34 @@ size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, co
       KeepPositions(codes, bits, is_in_ranges, positions_);
     }
   }
+  // Last, because a lookup costs more than the test of a code.
+  for (const ColumnFilter& column : filter.columns()) {
+    if (column.updates != nullptr) ApplyUpdatedColumn(codec, column, filter.revision(), list);
+  }
   return positions_.size();
+}
+
+void EntryFilter::ApplyUpdatedColumn(const Codec& codec, const ColumnFilter& column,
+                                     uint64_t revision, const char* list) {
+  const size_t id_bits = codec.id_bits();
+  const char* packed_ids = list + codec.layout().ids_offset;
+  ids_.resize(positions_.size());
+  std::ranges::transform(positions_, ids_.begin(), [=](uint32_t position) {
+    return ReadPackedId(packed_ids, id_bits, position);
+  });
+  updates_.resize(ids_.size());
+  column.updates->latest_updates().FindValues(ids_, updates_);
+  column.updates->PrefetchKeys(updates_);
+
+  const auto [codes, bits] = GetColumnCodes(codec, column, list);
+  const auto accepts_entry = [&, update = updates_.begin()](uint64_t code) mutable {
+    if (const RecordHandle handle = *update++; handle != 0) {
+      const auto key = column.updates->FindKey(handle, /*after_revision=*/0, revision);
+      if (key) return column.ContainsKey(*key);
+    }
+    return column.ContainsCode(code);
+  };
+  KeepPositions(codes, bits, accepts_entry, positions_);
 }
 
 const char* EntryFilter::CompactEntries(const Codec& codec, const char* list, float* distances) {

@@ -10,6 +10,7 @@
 namespace flashvec {
 
 class CodeFilter;
+struct ColumnFilter;
 
 // Not thread-safe. Allocates only while its buffers grow.
 class EntryFilter {
@@ -26,7 +27,13 @@ class EntryFilter {
   const std::vector<uint32_t>& positions() const { return positions_; }
 
  private:
+  void ApplyUpdatedColumn(const Codec& codec, const ColumnFilter& column, uint64_t revision,
+                          const char* list);
+
   std::vector<uint32_t> positions_;
+  // Parallel to `positions_`, in ApplyUpdatedColumn.
+  std::vector<uint64_t> ids_;
+  std::vector<uint32_t> updates_;
   std::vector<uint64_t> packed_ids_;
   size_t entry_count_ = 0;
 };

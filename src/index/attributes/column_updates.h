@@ -1,0 +1,95 @@
+// The values that updates have given to one attribute since a version was built. They replace the
+// codes in the lists, and the values of rows that were written earlier.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "flashvec/internal/codec.pb.h"
+#include "util/concurrent_id_map.h"
+#include "util/record_arena.h"
+
+namespace flashvec {
+
+// A position between keys: just before `key`, or just after it.
+struct KeyBound {
+  std::string key;
+  bool is_after = false;
+
+  auto operator<=>(const KeyBound&) const = default;
+  bool Precedes(std::string_view other_key) const {
+    return is_after ? key < other_key : key <= other_key;
+  }
+};
+
+struct KeyRange {
+  // Has every key but that of a null.
+  static KeyRange CreateUnbounded() { return {{"", /*is_after=*/true}, {"\xff"}}; }
+
+  KeyBound lower;
+  KeyBound upper;
+
+  auto operator<=>(const KeyRange&) const = default;
+};
+
+// The number of codes whose keys precede `bound`.
+uint64_t CountPrecedingCodes(const pb::AttributeColumn& column, const KeyBound& bound);
+
+// The updates so far. Thread-safe, also while further ones are applied.
+class ColumnUpdates {
+ public:
+  static constexpr size_t kBucketCount = 1024;
+
+  bool IsEmpty() const { return latest_updates_ == nullptr; }
+
+  // Maps an id to the argument of FindKey.
+  const ConcurrentIdMap::Table& latest_updates() const { return *latest_updates_; }
+  // Returns the id's last key after `after_revision` and up to `revision`.
+  std::optional<std::string_view> FindKey(RecordHandle latest_update, uint64_t after_revision,
+                                          uint64_t revision) const;
+  void PrefetchKeys(std::span<const RecordHandle> latest_updates) const;
+
+  // Both are upper bounds, and concern the rows of the version's lists.
+  uint64_t updated_row_count() const { return updated_row_count_; }
+  uint64_t CountRowsInRanges(const pb::AttributeColumn& column,
+                             std::span<const KeyRange> ranges) const;
+
+ private:
+  friend class ColumnUpdateWriter;
+  using Histogram = std::array<uint32_t, kBucketCount>;
+
+  std::shared_ptr<const ConcurrentIdMap::Table> latest_updates_;
+  std::shared_ptr<const RecordArena> records_;
+  std::shared_ptr<const Histogram> histogram_;
+  uint64_t updated_row_count_ = 0;
+};
+
+// Not thread-safe.
+class ColumnUpdateWriter {
+ public:
+  // `column` must outlive the writer.
+  explicit ColumnUpdateWriter(const pb::AttributeColumn& column) : column_(column) {}
+
+  // `revision` never decreases. `is_hidden` states that the lists have no live row with `id`.
+  void SetKey(uint64_t id, std::string_view key, uint64_t revision, bool is_hidden);
+
+  ColumnUpdates TakeSnapshot() const;
+  size_t GetMemoryBytes() const {
+    return sizeof(*this) + latest_updates_.GetMemoryBytes() + records_->GetMemoryBytes();
+  }
+
+ private:
+  const pb::AttributeColumn& column_;
+  ConcurrentIdMap latest_updates_;
+  std::shared_ptr<RecordArena> records_ = std::make_shared<RecordArena>();
+  ColumnUpdates::Histogram histogram_ = {};
+  uint64_t updated_row_count_ = 0;
+};
+
+}  // namespace flashvec
