@@ -1,6 +1,7 @@
 #include "index/routing/centroid_kernels.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstring>
 
 #include "util/prefetch.h"
@@ -124,14 +125,14 @@ class CodeProducts {
 // hides the latency of the multiplications. A product is worth `factor` / 2 in the score.
 template <size_t kVectorCount>
 HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float anchor_score,
-                             float factor, const QuantizedCentroids& centroids, size_t first,
-                             std::span<const char>& next_data, float* scores) {
+                             float factor, int32_t offset, const QuantizedCentroids& centroids,
+                             size_t first, std::span<const char>& next_data, float* scores) {
   const FloatTag tag;
   const size_t lanes = hn::Lanes(tag);
   constexpr size_t kPrefetchLineCount = kVectorCount * hn::MaxLanes(FloatTag()) / kMaxLanes + 1;
   CodeProducts products[kVectorCount];
   const uint8_t* codes = centroids.codes + 4 * first;
-  for (size_t word = 0; word < word_count; ++word, codes += 4 * centroids.count) {
+  for (size_t word = 0; word < word_count; ++word, codes += 4 * centroids.capacity) {
     // One step of several lines is slower in 768 dimensions; see journal/source-layout.md.
     for (size_t line = 0; line < kPrefetchLineCount; ++line) {
       PrefetchPrefix<kCacheLineBytes>(next_data);
@@ -145,8 +146,7 @@ HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float
   for (size_t i = 0; i < kVectorCount; ++i) {
     const size_t cell = first + lanes * i;
     const auto sum = products[i].GetSum();
-    // Twice the dot product with (code - 7.5).
-    const auto centered = hn::Sub(hn::Add(sum, sum), hn::Set(IntTag(), 15 * query.sum));
+    const auto centered = hn::Sub(hn::Add(sum, sum), hn::Set(IntTag(), offset));
     const auto scale = hn::Mul(hn::LoadU(tag, centroids.scales + cell), hn::Set(tag, factor));
     const auto base = hn::Add(hn::LoadU(tag, centroids.biases + cell), hn::Set(tag, anchor_score));
     hn::StoreU(hn::Sub(base, hn::Mul(hn::ConvertTo(tag, centered), scale)), tag, scores + cell);
@@ -167,16 +167,25 @@ void ScoreCentroids(std::span<const float> query, RoundedQuery& rounded,
   // |q - a - r|^2 = |q - a|^2 - 2 (q - a).r + |r|^2, and -q.(a + r) = -q.a - q.r.
   const float factor =
       kFunction == PairFunction::kSquaredDistance ? rounded.step : rounded.step / 2;
+  // Turns twice the dot product with the codes into twice that with (code - 7.5).
+  int32_t offset = 15 * rounded.sum;
+  if (centroids.margin > 0) {
+    const float distance =
+        kFunction == PairFunction::kSquaredDistance ? std::sqrt(anchor_score) : 1;
+    offset -= static_cast<int32_t>(centroids.margin * distance / factor);
+  }
   const size_t word_count = hwy::DivCeil(query.size(), kComponentsPerWord);
   const size_t lanes = hn::Lanes(FloatTag());
   std::span next_data(reinterpret_cast<const char*>(prefetch_data.data()),
                       prefetch_data.size_bytes());
   size_t first = 0;
   for (; first + lanes < centroids.count; first += 2 * lanes) {
-    ScoreVectors<2>(rounded, word_count, anchor_score, factor, centroids, first, next_data, scores);
+    ScoreVectors<2>(rounded, word_count, anchor_score, factor, offset, centroids, first, next_data,
+                    scores);
   }
   if (first < centroids.count) {
-    ScoreVectors<1>(rounded, word_count, anchor_score, factor, centroids, first, next_data, scores);
+    ScoreVectors<1>(rounded, word_count, anchor_score, factor, offset, centroids, first, next_data,
+                    scores);
   }
   Prefetch(next_data.data(), next_data.size());
 }
@@ -191,6 +200,13 @@ void ScoreCentroidsKernel(PairFunction function, std::span<const float> query,
     ScoreCentroids<PairFunction::kNegatedDotProduct>(query, rounded, centroids, prefetch_data,
                                                      scores);
   }
+}
+
+float ScorePairKernel(PairFunction function, std::span<const float> left,
+                      std::span<const float> right) {
+  return function == PairFunction::kSquaredDistance
+             ? ScoreAnchor<PairFunction::kSquaredDistance>(left, right)
+             : ScoreAnchor<PairFunction::kNegatedDotProduct>(left, right);
 }
 
 void SpreadScoresKernel(float factor, std::span<float> scores) {
@@ -214,6 +230,7 @@ HWY_AFTER_NAMESPACE();
 namespace flashvec {
 namespace {
 HWY_EXPORT(ScoreCentroidsKernel);
+HWY_EXPORT(ScorePairKernel);
 HWY_EXPORT(SpreadScoresKernel);
 }  // namespace
 
@@ -222,6 +239,10 @@ void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query
                              std::span<const float> prefetch_data, float* scores) {
   HWY_DYNAMIC_DISPATCH(ScoreCentroidsKernel)(function, query, rounded, centroids, prefetch_data,
                                              scores);
+}
+
+float ScorePair(PairFunction function, std::span<const float> left, std::span<const float> right) {
+  return HWY_DYNAMIC_DISPATCH(ScorePairKernel)(function, left, right);
 }
 
 void SpreadScores(float factor, std::span<float> scores) {

@@ -1,4 +1,4 @@
-// The scan of 4-bit centroids. Internal to centroid_block.cc.
+// The scan of 4-bit centroids, which also serves for written rows.
 #pragma once
 
 #include <cstddef>
@@ -19,9 +19,13 @@ inline constexpr size_t kComponentsPerWord = 8;
 struct QuantizedCentroids {
   size_t count;
   const float* anchor;   // [dimension]
-  const uint8_t* codes;  // [ceil(dimension / 8), count] words
+  const uint8_t* codes;  // [ceil(dimension / 8), capacity] words
   const float* scales;   // [count]
   const float* biases;   // [count]; for kSquaredDistance, includes the residual's squared norm.
+  size_t capacity = count;
+  // Lowers each score by this multiple of its scale and, for kSquaredDistance, of the query's
+  // distance from the anchor. At most twice the query's norm, or else at most 4.
+  float margin = 0;
 };
 
 // A query in 8 bits. Under kNegatedDotProduct, it is the same for all blocks.
@@ -40,6 +44,9 @@ struct RoundedQuery {
 void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
                              RoundedQuery& rounded, const QuantizedCentroids& centroids,
                              std::span<const float> prefetch_data, float* scores);
+
+// Returns `function` of two vectors, summed in float32. Bit-identical on every CPU model.
+float ScorePair(PairFunction function, std::span<const float> left, std::span<const float> right);
 
 // Multiplies the difference between each of `scores` and the lowest by `factor`. `scores` is not
 // empty, and up to 15 values after it may change too.

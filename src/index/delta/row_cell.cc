@@ -1,0 +1,117 @@
+#include "index/delta/row_cell.h"
+
+#include <algorithm>
+#include <cmath>
+#include <new>
+
+#include <absl/base/attributes.h>
+
+#include "index/routing/centroid_kernels.h"
+#include "util/prefetch.h"
+#include "util/random.h"
+
+namespace flashvec {
+namespace {
+
+// 2.4 standard deviations of a rounding error that is uniform in one step of the code.
+constexpr float kErrorMargin = 0.7F;
+
+constexpr std::array<float, RowCell::kCapacity> kZeroBiases = {};
+
+// The positions of a cell's arrays in its data, in 4-byte words. The scales are first.
+struct CellLayout {
+  explicit CellLayout(size_t dimension)
+      : anchor(codes + RowCell::kCapacity * hwy::DivCeil(dimension, kComponentsPerWord)),
+        squared_norms(anchor + dimension) {}
+
+  size_t codes = RowCell::kCapacity;
+  size_t anchor;
+  size_t squared_norms;
+  size_t end = squared_norms + RowCell::kCapacity;
+};
+
+// A concurrent scan loads whole SIMD vectors, and discards the lanes that this function writes.
+ABSL_ATTRIBUTE_NO_SANITIZE_THREAD void EncodeResidual(std::span<const float> vector, size_t index,
+                                                      float* data) {
+  const CellLayout layout(vector.size());
+  const std::span<const float> anchor(data + layout.anchor, vector.size());
+  float magnitude = 1e-30F;
+  for (size_t i = 0; i < vector.size(); ++i) {
+    magnitude = std::max(magnitude, std::abs(vector[i] - anchor[i]));
+  }
+  data[index] = magnitude / 8;
+  data[layout.squared_norms + index] = ScorePair(PairFunction::kSquaredDistance, vector, anchor);
+  auto* codes = reinterpret_cast<uint8_t*>(data + layout.codes + index);
+  const float inverse_scale = 8 / magnitude;
+  for (size_t i = 0; i < vector.size(); ++i) {
+    const int code = std::min(static_cast<int>((vector[i] - anchor[i]) * inverse_scale + 8), 15);
+    codes[i / kComponentsPerWord * 4 * RowCell::kCapacity + i % 4] |= code << (i & 4);
+  }
+}
+
+}  // namespace
+
+void RowCell::AppendRow(RecordHandle row, std::span<const float> vector) {
+  const uint32_t index = GetRows().size();
+  EncodeResidual(vector, index, GetData());
+  rows_[index] = row;
+  extent_.store({index + 1, row}, std::memory_order_release);
+}
+
+size_t RowCell::ComputeLowerBounds(PairFunction function, std::span<const float> query,
+                                   float query_norm, RoundedQuery& rounded, RecordHandle last_row,
+                                   const RowCell* next_cell,
+                                   std::array<float, kCapacity>& scores) const {
+  Extent extent = extent_.load(std::memory_order_acquire);
+  if (extent.last_row > last_row) {
+    while (extent.size > 0 && rows_[extent.size - 1] > last_row) --extent.size;
+  }
+  const bool is_distance = function == PairFunction::kSquaredDistance;
+  const CellLayout layout(query.size());
+  const float* data = GetData();
+  std::span<const float> next_data;
+  if (next_cell != nullptr) {
+    next_data = {next_cell->GetData(), is_distance ? layout.end : layout.squared_norms};
+  }
+  ScoreQuantizedCentroids(function, query, rounded,
+                          {.count = extent.size,
+                           .anchor = data + layout.anchor,
+                           .codes = reinterpret_cast<const uint8_t*>(data + layout.codes),
+                           .scales = data,
+                           .biases = is_distance ? data + layout.squared_norms : kZeroBiases.data(),
+                           .capacity = kCapacity,
+                           .margin = kErrorMargin * (is_distance ? 2 : query_norm)},
+                          next_data, scores.data());
+  return extent.size;
+}
+
+std::shared_ptr<RowCell> RowCellPool::CreateCell(std::span<const float> centroid, float radius) {
+  const CellLayout layout(centroid.size());
+  std::unique_lock lock(mutex_);
+  if (free_cells_.empty()) {
+    free_cells_.push_back(arena_.GetRecord(arena_.AllocateRecord(
+        hwy::RoundUpTo(sizeof(RowCell) + layout.end * sizeof(float), kCacheLineBytes))));
+  }
+  auto* cell = new (free_cells_.back()) RowCell;
+  free_cells_.pop_back();
+  lock.unlock();
+
+  std::fill_n(cell->GetData(), layout.end, 0);
+  // Dither: the zeros of a sparse vector would otherwise all have the same rounding error.
+  Random random(/*seed=*/0);
+  const double amplitude = radius / std::sqrt(static_cast<double>(centroid.size()));
+  std::ranges::transform(centroid, cell->GetData() + layout.anchor, [&](float component) {
+    return static_cast<float>(component + amplitude * (random.NextUniform() - 0.5));
+  });
+  return {cell, [pool = shared_from_this()](RowCell* unused_cell) {
+            const std::lock_guard pool_lock(pool->mutex_);
+            pool->free_cells_.push_back(unused_cell);
+          }};
+}
+
+size_t RowCellPool::GetMemoryBytes() const {
+  const std::lock_guard lock(mutex_);
+  return arena_.GetMemoryBytes();
+}
+
+}  // namespace flashvec

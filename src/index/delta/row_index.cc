@@ -1,0 +1,77 @@
+#include "index/delta/row_index.h"
+
+#include <cmath>
+#include <cstring>
+#include <new>
+#include <utility>
+
+#include "index/kernels/kmeans.h"
+#include "index/routing/cell_geometry.h"
+
+namespace flashvec {
+namespace {
+
+// A row is an outlier beyond this multiple of the radius of its nearest cell.
+constexpr float kMaxRadiusRatio = 2.5F;
+
+}  // namespace
+
+void RowIndex::InsertRow(uint64_t id, std::span<const float> vector, std::string_view tuple,
+                         uint64_t revision) {
+  const size_t vector_offset = WrittenRow::GetVectorOffset(tuple.size());
+  const RecordHandle handle = rows_->AllocateRecord(vector_offset + vector.size_bytes());
+  char* record = rows_->GetRecord(handle);
+  new (record) WrittenRow{.id = id,
+                          .revision = revision,
+                          .tuple_size = static_cast<uint32_t>(tuple.size()),
+                          .dimension = static_cast<uint32_t>(dimension_)};
+  tuple.copy(record + sizeof(WrittenRow), tuple.size());
+  std::memcpy(record + vector_offset, vector.data(), vector.size_bytes());
+  live_rows_[id] = handle;
+  last_row_ = handle;
+
+  const CellMatch match = directory_.FindNearestCell(vector);
+  if (match.cell != nullptr &&
+      std::sqrt(match.squared_distance) <= kMaxRadiusRatio * match.radius) {
+    match.cell->AppendRow(handle, vector);
+    directory_.RecordAppend(match);
+    if (match.cell->IsFull()) SplitCell(*directory_.RemoveCell(match));
+    return;
+  }
+  if (outliers_ == nullptr) outliers_ = cells_->CreateCell(vector, /*radius=*/0);
+  outliers_->AppendRow(handle, vector);
+  if (outliers_->IsFull()) SplitCell(*std::exchange(outliers_, nullptr));
+}
+
+void RowIndex::RemoveRow(uint64_t id, uint64_t revision) {
+  if (const auto row = live_rows_.extract(id)) {
+    GetRow(row.mapped()).end_revision.store(revision, std::memory_order_relaxed);
+  }
+}
+
+void RowIndex::SplitCell(const RowCell& cell) {
+  std::vector<RecordHandle> rows;
+  Matrix vectors(0, dimension_);
+  for (const RecordHandle handle : cell.GetRows()) {
+    if (GetRow(handle).end_revision != UINT64_MAX) continue;
+    rows.push_back(handle);
+    vectors.AppendRow(GetRow(handle).GetVector());
+  }
+  const size_t part_count = rows.size() > RowCell::kCapacity * 3 / 4 ? 2 : 1;
+  const Clustering parts = RunKMeans(vectors, part_count, /*seed=*/last_row_);
+  for (const std::vector<uint32_t>& members : ListClusterMembers(parts.assignments, part_count)) {
+    Cells geometry(dimension_);
+    const Matrix member_vectors = GatherRows(vectors, members);
+    AppendMeanCell(member_vectors, geometry);
+    auto part = cells_->CreateCell(geometry.centroids.row(0), geometry.radii[0]);
+    for (const uint32_t member : members) part->AppendRow(rows[member], vectors.row(member));
+    directory_.AddCell(std::move(part), geometry, member_vectors);
+  }
+}
+
+size_t RowIndex::GetMemoryBytes() const {
+  return rows_->GetMemoryBytes() + directory_.GetMemoryBytes() + cells_->GetMemoryBytes() +
+         live_rows_.capacity() * (sizeof(decltype(live_rows_)::value_type) + 1);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,71 @@
+// An index in RAM for the rows that were written after a version was built; see
+// journal/written-rows.md. A row joins the nearest cell, and a full cell is split, so the cells
+// follow the written rows wherever those lie. The state at a revision is a function of the writes
+// up to it, and identical on every node.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "index/delta/cell_directory.h"
+#include "index/delta/written_row.h"
+#include "util/record_arena.h"
+
+namespace flashvec {
+
+// The cells of a RowIndex at one time, for RowSearch. Thread-safe, also while the index changes.
+struct RowSnapshot {
+  const WrittenRow& GetRow(RecordHandle handle) const {
+    return *reinterpret_cast<const WrittenRow*>(rows->GetRecord(handle));
+  }
+
+  std::shared_ptr<const RecordArena> rows;
+  std::shared_ptr<const CellPages> pages;
+  // May be null.
+  std::shared_ptr<const RowCell> outliers;
+  // The cells may also have later rows. 0 if none was inserted.
+  RecordHandle last_row = 0;
+};
+
+// Not thread-safe. The `revision` arguments never decrease.
+class RowIndex {
+ public:
+  RowIndex(PairFunction function, size_t dimension)
+      : dimension_(dimension), directory_(function, dimension) {}
+
+  // `id` must be absent. See attribute_tuple.h for `tuple`.
+  void InsertRow(uint64_t id, std::span<const float> vector, std::string_view tuple,
+                 uint64_t revision);
+  // Ignores an absent id.
+  void RemoveRow(uint64_t id, uint64_t revision);
+
+  RowSnapshot TakeSnapshot() { return {rows_, directory_.SharePages(), outliers_, last_row_}; }
+
+  // Includes the removed rows, which are never freed.
+  size_t GetMemoryBytes() const;
+
+ private:
+  WrittenRow& GetRow(RecordHandle handle) const {
+    return *reinterpret_cast<WrittenRow*>(rows_->GetRecord(handle));
+  }
+  // Adds one or two cells with the live rows of `cell`.
+  void SplitCell(const RowCell& cell);
+
+  size_t dimension_;
+  std::shared_ptr<RecordArena> rows_ = std::make_shared<RecordArena>();
+  absl::flat_hash_map<uint64_t, RecordHandle> live_rows_;
+  std::shared_ptr<RowCellPool> cells_ = std::make_shared<RowCellPool>();
+  CellDirectory directory_;
+  // The rows that are far from every cell, so that no centroid would lead a query to them. Every
+  // query scans it.
+  std::shared_ptr<RowCell> outliers_;
+  RecordHandle last_row_ = 0;
+};
+
+}  // namespace flashvec
