@@ -2,23 +2,16 @@
 // the written rows among the exact k nearest of all rows that it finds.
 //
 //   written_rows_benchmark METRIC BASE WRITTEN WRITTEN_COUNT QUERIES K SHARD_COUNT RECALL_TARGET
-//       [STORE_DIRECTORY MANIFEST_KEY]
-//
-// With a stored version of BASE, it also measures a ListOverflow.
 #include <algorithm>
 #include <cstdlib>
 #include <string>
 #include <vector>
 
-#include <absl/functional/function_ref.h>
 #include <absl/strings/str_format.h>
 
 #include "dataset/vector_reader.h"
-#include "index/delta/list_overflow.h"
 #include "index/delta/row_search.h"
 #include "index/kernels/exact_search.h"
-#include "storage/objects/store_index_source.h"
-#include "storage/objects/version_files.h"
 #include "util/clock.h"
 #include "util/status_macros.h"
 
@@ -36,18 +29,26 @@ struct Workload {
   GroundTruth written_neighbors;
 };
 
-// Appends the results up to a distance, and returns a measure of its work.
-using SearchFunction =
-    absl::FunctionRef<size_t(std::span<const float>, float, std::vector<Neighbor>&)>;
-
-void MeasureQueries(const Workload& workload, std::string_view work_unit, SearchFunction search) {
+void MeasureQueries(const Workload& workload, std::span<const RowSnapshot> snapshots,
+                    double recall_target) {
   const size_t query_count = workload.queries.row_count();
   std::vector<std::vector<Neighbor>> results(query_count);
-  size_t work = 0;
+  RowSearch search;
+  size_t cell_count = 0;
   const double start_seconds = GetProcessCpuSeconds();
   for (size_t i = 0; i < query_count; ++i) {
     const auto max_distance = static_cast<float>(workload.base_neighbors[i].back().distance);
-    work += search(workload.queries.row(i), max_distance, results[i]);
+    for (const RowSnapshot& snapshot : snapshots) {
+      search.Start(snapshot, {.metric = workload.metric,
+                              .vector = workload.queries.row(i),
+                              .revision = 1,
+                              .k = workload.k,
+                              .max_distance = max_distance,
+                              .recall_target = recall_target});
+      while (!search.IsDone()) search.ScanNextCells();
+      search.AppendResults(results[i]);
+      cell_count += search.scanned_cell_count();
+    }
   }
   const double cpu_us = 1e6 * (GetProcessCpuSeconds() - start_seconds);
 
@@ -60,12 +61,11 @@ void MeasureQueries(const Workload& workload, std::string_view work_unit, Search
       hit_count += std::ranges::count(results[i], neighbor.id, &Neighbor::id);
     }
   }
-  absl::PrintF("query %.0f us, %d %s, recall %.3f of %.1f rows\n", cpu_us / query_count,
-               work / query_count, work_unit, hit_count / expected_count,
-               expected_count / query_count);
+  absl::PrintF("query %.0f us, %d cells, recall %.3f of %.1f rows\n", cpu_us / query_count,
+               cell_count / query_count, hit_count / expected_count, expected_count / query_count);
 }
 
-void MeasureRowIndex(const Workload& workload, size_t shard_count, double recall_target) {
+std::vector<RowSnapshot> MeasureInsertions(const Workload& workload, size_t shard_count) {
   const MatrixView rows = workload.written_rows;
   std::vector<RowIndex> indexes;
   while (indexes.size() < shard_count) {
@@ -83,76 +83,7 @@ void MeasureRowIndex(const Workload& workload, size_t shard_count, double recall
   absl::PrintF("index:    insertion %.1f us, %d bytes, ",
                1e6 * (GetProcessCpuSeconds() - start_seconds) / rows.row_count(),
                byte_count / rows.row_count());
-
-  RowSearch search;
-  MeasureQueries(workload, "cells", [&](auto query, float max_distance, auto& results) {
-    size_t cell_count = 0;
-    for (const RowSnapshot& snapshot : snapshots) {
-      search.Start(snapshot, {.metric = workload.metric,
-                              .vector = query,
-                              .revision = 1,
-                              .k = workload.k,
-                              .max_distance = max_distance,
-                              .recall_target = recall_target});
-      while (!search.IsDone()) search.ScanNextCells();
-      search.AppendResults(results);
-      cell_count += search.scanned_cell_count();
-    }
-    return cell_count;
-  });
-}
-
-// Remembers the lists that were read.
-struct RecordingSource final : IndexSource {
-  explicit RecordingSource(IndexSource& wrapped) : source(wrapped) {}
-
-  absl::StatusOr<std::vector<const GroupBlock*>> GetGroupBlocks(
-      std::span<const GroupId> groups) override {
-    return source.GetGroupBlocks(groups);
-  }
-  absl::StatusOr<std::vector<std::string_view>> GetLists(std::span<const ListId> ids) override {
-    lists.insert(lists.end(), ids.begin(), ids.end());
-    return source.GetLists(ids);
-  }
-
-  IndexSource& source;
-  std::vector<ListId> lists;
-};
-
-absl::Status MeasureOverflow(const Workload& workload, const std::string& store_uri,
-                             const std::string& manifest_key) {
-  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open({.uri = store_uri}));
-  pb::VersionManifest manifest;
-  ASSIGN_OR_RETURN(const std::string bytes, store->Read(manifest_key));
-  if (!manifest.ParseFromString(bytes)) return absl::DataLossError("the manifest is malformed");
-  ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(*store, manifest));
-  ASSIGN_OR_RETURN(const Router router, ReadRouter(*store, manifest));
-  ASSIGN_OR_RETURN(const Codec codec, Codec::FromProto(manifest.codec()));
-  ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(manifest.probe_model()));
-  ASSIGN_OR_RETURN(const ShardMap shard_map, ShardMap::Create(manifest, router.partition_count()));
-  RoutingData routing = CreateRoutingData(manifest, codec);
-  routing.router = &router;
-  routing.shard_map = &shard_map;
-  RecordingSource recorder(*source);
-  LocalSearcher searcher(codec, routing, recorder);
-  std::vector<std::vector<ListId>> lists_by_query;
-  for (size_t i = 0; i < workload.queries.row_count(); ++i) {
-    RETURN_IF_ERROR(
-        searcher.Search(model, {.vector = workload.queries.row(i), .k = workload.k}).status());
-    lists_by_query.push_back(std::exchange(recorder.lists, {}));
-  }
-
-  ListOverflow overflow(router, *source);
-  const MatrixView rows = workload.written_rows;
-  const double start_seconds = GetProcessCpuSeconds();
-  for (size_t i = 0; i < rows.row_count(); ++i) RETURN_IF_ERROR(overflow.InsertRow(rows.row(i)));
-  absl::PrintF("overflow: insertion %.1f us, ",
-               1e6 * (GetProcessCpuSeconds() - start_seconds) / rows.row_count());
-  auto lists = lists_by_query.begin();
-  MeasureQueries(workload, "rows", [&](auto query, float max_distance, auto& results) {
-    return overflow.ScanLists(query, *lists++, max_distance, results);
-  });
-  return absl::OkStatus();
+  return snapshots;
 }
 
 absl::Status RunBenchmark(std::span<const std::string> arguments) {
@@ -169,8 +100,8 @@ absl::Status RunBenchmark(std::span<const std::string> arguments) {
   workload.base_neighbors = SearchExactly(workload.metric, base_rows, workload.queries, workload.k);
   workload.written_neighbors =
       SearchExactly(workload.metric, workload.written_rows, workload.queries, workload.k);
-  MeasureRowIndex(workload, std::stoul(arguments[6]), std::stod(arguments[7]));
-  if (arguments.size() == 10) return MeasureOverflow(workload, arguments[8], arguments[9]);
+  MeasureQueries(workload, MeasureInsertions(workload, std::stoul(arguments[6])),
+                 std::stod(arguments[7]));
   return absl::OkStatus();
 }
 
