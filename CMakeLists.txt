@@ -24,6 +24,6 @@ include(cmake/module.cmake)
 
 add_subdirectory(proto)
 # A module may depend only on the modules before it.
-foreach(module util index dataset storage rpc dispatch catalog build control serve client bench cli)
+foreach(module util index dataset storage rpc dispatch catalog writelog build control serve client bench cli)
   add_subdirectory(src/${module})
 endforeach()

@@ -1,2 +1,2 @@
-flashvec_add_module(build flashvec_catalog flashvec_rpc flashvec_storage)
+flashvec_add_module(build flashvec_catalog flashvec_rpc flashvec_storage flashvec_writelog)
 target_link_libraries(probe_model_benchmark PRIVATE absl::flags_parse)

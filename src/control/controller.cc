@@ -16,8 +16,10 @@
 #include "control/connectivity_probe.h"
 #include "control/drift/drift_monitor.h"
 #include "control/fleet/admin_service.h"
+#include "control/writes/fleet_write_logs.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/leader_scoped.h"
+#include "rpc/write_limits.h"
 #include "util/host_name.h"
 #include "util/periodic_thread.h"
 #include "util/status_macros.h"
@@ -31,6 +33,8 @@ constexpr std::chrono::seconds kConnectivityCheckInterval(2);
 constexpr std::chrono::milliseconds kShutdownGracePeriod(200);
 // Every worker process has a connection.
 constexpr int kMaxConnectionCount = 50000;
+// A record has up to two more bytes for each attribute value than its request.
+constexpr int kMaxAppendRequestBytes = kMaxWriteRequestBytes + (1 << 20);
 
 absl::Status ValidateOptions(const ControllerOptions& options) {
   const BuildControlOptions& build = options.build;
@@ -58,7 +62,8 @@ class ElectedController final : public Controller {
         connectivity_(etcd_, *security_, store_),
         admin_service_(CreateAdminService(fleet_, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
-        worker_service_(CreateWorkerService(builds_, *security_)) {}
+        worker_service_(CreateWorkerService(builds_, *security_)),
+        log_service_(CreateLogService(log_leader_, *security_)) {}
 
   ~ElectedController() override {
     campaign_thread_ = {};
@@ -67,11 +72,13 @@ class ElectedController final : public Controller {
   }
 
   absl::Status StartListeningAndCampaigning() {
-    ASSIGN_OR_RETURN(
-        server_,
-        GrpcServer::Start(
-            {.address = options_.address, .max_connection_count = kMaxConnectionCount}, *security_,
-            {admin_service_.get(), build_service_.get(), worker_service_.get()}));
+    ASSIGN_OR_RETURN(server_,
+                     GrpcServer::Start({.address = options_.address,
+                                        .max_cluster_request_bytes = kMaxAppendRequestBytes,
+                                        .max_connection_count = kMaxConnectionCount},
+                                       *security_,
+                                       {admin_service_.get(), build_service_.get(),
+                                        worker_service_.get(), log_service_.get()}));
     campaign_thread_ = std::jthread([this](const std::stop_token& stop) { RunCampaigns(stop); });
     return absl::OkStatus();
   }
@@ -149,6 +156,8 @@ class ElectedController final : public Controller {
     const auto fleet =
         FleetManager::Start(options_.fleet, etcd_, leadership->fence(), *store_, *security_);
     fleet_.Exchange(fleet);
+    const auto write_logs = std::make_shared<FleetWriteLogs>(*store_, fleet);
+    log_leader_.Exchange(write_logs->leader());
     const auto traffic = std::make_shared<LiveTraffic>(security_, fleet, *store_);
     const auto builds =
         BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_, fleet, traffic);
@@ -162,11 +171,14 @@ class ElectedController final : public Controller {
     connectivity_thread.request_stop();
     fleet_.Exchange(nullptr);
     builds_.Exchange(nullptr);
+    log_leader_.Exchange(nullptr);
+    write_logs->leader()->Stop();
     fleet->Stop();
     leadership.reset();
     end_reason.set_value(status);
     drift_monitor.reset();
     if (builds.ok()) (*builds)->Stop();
+    write_logs->leader()->WaitUntilStopped();
   }
 
   absl::Status MaintainEtcdUntilTermEnds(const Leadership& leadership,
@@ -194,9 +206,11 @@ class ElectedController final : public Controller {
   ConnectivityProbe connectivity_;
   LeaderScoped<FleetManager> fleet_;
   LeaderScoped<BuildManager> builds_;
+  LeaderScoped<LogLeader> log_leader_;
   const std::unique_ptr<grpc::Service> admin_service_;
   const std::unique_ptr<grpc::Service> build_service_;
   const std::unique_ptr<grpc::Service> worker_service_;
+  const std::unique_ptr<grpc::Service> log_service_;
   std::unique_ptr<GrpcServer> server_;
   // Used only by `campaign_thread_`.
   std::vector<std::future<void>> term_threads_;

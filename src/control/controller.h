@@ -1,5 +1,5 @@
-// The controller process. Several may run; the elected leader schedules builds, publishes versions
-// and collects garbage, and the others wait. It has no durable state of its own.
+// The controller process. Several may run; the elected leader schedules builds, publishes versions,
+// commits writes and collects garbage, and the others wait. It has no durable state of its own.
 #pragma once
 
 #include <chrono>
@@ -29,7 +29,8 @@ struct ControllerOptions {
   DriftOptions drift;
 };
 
-// Serves BuildService, WorkerService and AdminService. Callers find the leader with LeaderChannel.
+// Serves BuildService, WorkerService, AdminService and LogService. Callers find the leader with
+// LeaderChannel.
 class Controller {
  public:
   // Listens and starts to campaign, without waiting for etcd. `etcd` must outlive the result.

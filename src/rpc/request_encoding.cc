@@ -78,4 +78,10 @@ absl::Status CheckRequestEncoding(const Descriptor& type, std::string_view bytes
   return CheckFields(type, bytes, /*depth=*/0, element_count);
 }
 
+absl::Status ParseCheckedRequest(std::string_view bytes, google::protobuf::Message& request) {
+  const Descriptor& type = *request.GetDescriptor();
+  RETURN_IF_ERROR(CheckRequestEncoding(type, bytes));
+  return request.ParseFromString(bytes) ? absl::OkStatus() : CreateMalformedError(type);
+}
+
 }  // namespace flashvec

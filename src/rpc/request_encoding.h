@@ -4,6 +4,7 @@
 
 #include <absl/status/status.h>
 #include <google/protobuf/descriptor.h>
+#include <google/protobuf/message.h>
 
 namespace flashvec {
 
@@ -12,5 +13,8 @@ namespace flashvec {
 // Returns INVALID_ARGUMENT if `bytes` is malformed, or has so many elements that the parsed message
 // would be many times larger.
 absl::Status CheckRequestEncoding(const google::protobuf::Descriptor& type, std::string_view bytes);
+
+// CheckRequestEncoding, and then parses.
+absl::Status ParseCheckedRequest(std::string_view bytes, google::protobuf::Message& request);
 
 }  // namespace flashvec

@@ -1,2 +1,2 @@
-flashvec_add_module(serve flashvec_catalog flashvec_dispatch flashvec_storage)
+flashvec_add_module(serve flashvec_catalog flashvec_dispatch flashvec_storage flashvec_writelog)
 target_link_libraries(flashvec_serve_testing PUBLIC flashvec_build_testing)

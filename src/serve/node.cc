@@ -12,12 +12,15 @@
 
 #include "flashvec/v1/node_service.grpc.pb.h"
 #include "flashvec/v1/search.grpc.pb.h"
+#include "flashvec/v1/write_service.grpc.pb.h"
 #include "rpc/address.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_session.h"
 #include "rpc/native/rpc_server.h"
+#include "rpc/write_limits.h"
 #include "serve/frontend/grpc_services.h"
 #include "serve/frontend/native_service.h"
+#include "serve/frontend/write_service.h"
 #include "serve/state/version_data.h"
 #include "serve/threads/serving_thread.h"
 #include "util/check_range.h"
@@ -54,7 +57,8 @@ RpcServerOptions CreateServerOptions(const std::string& address) {
   const size_t peer_connection_count = descriptor_count * 3 / 16;
   return {.address = address,
           .max_connection_count = descriptor_count * 15 / 16 - peer_connection_count,
-          .reserved_connection_count = peer_connection_count};
+          .reserved_connection_count = peer_connection_count,
+          .max_write_request_bytes = kMaxWriteRequestBytes};
 }
 
 class NodeImpl final : public Node, v1::NodeService::CallbackService {
@@ -68,6 +72,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     if (state_ != nullptr) state_->Withdraw();
     if (rpc_server_ != nullptr) rpc_server_->Shutdown(kDrainTimeout);
     if (grpc_server_ != nullptr) grpc_server_->Shutdown(Duration::zero());
+    if (write_service_ != nullptr) write_service_->Stop();
     for (const auto& thread : threads_) thread->Stop();
     // The state outlives the threads, whose views hold its extents, and must not post to them.
     const std::lock_guard lock(view_mutex_);
@@ -77,6 +82,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   absl::Status Start(EtcdClient& etcd, ObjectStore& store) {
     ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
     RETURN_IF_ERROR(StartThreads());
+    RETURN_IF_ERROR(StartWritePath(store));
     RETURN_IF_ERROR(StartListeners());
     if (options_.state.loader_thread_count == 0) {
       options_.state.loader_thread_count = std::max<size_t>(options_.thread_count, 4);
@@ -138,20 +144,33 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     return absl::OkStatus();
   }
 
+  absl::Status StartWritePath(ObjectStore& store) {
+    ASSIGN_OR_RETURN(log_client_, LogClient::Create(options_.controller_addresses, *security_));
+    log_follower_ = std::make_unique<PollingFollower>(store, *log_client_);
+    options_.state.log_follower = log_follower_.get();
+    write_service_ = std::make_unique<WriteService>(*log_client_, *log_follower_, [this] {
+      const NodeState* state = published_state_;
+      return state == nullptr ? nullptr : state->GetView();
+    });
+    return absl::OkStatus();
+  }
+
   absl::Status StartListeners() {
     std::vector<asio::io_context*> contexts;
     contexts.reserve(threads_.size());
     for (const auto& thread : threads_) contexts.push_back(&thread->io());
 
-    grpc_server_ =
-        GrpcServer::StartInProcess({&search_service_, this, &audit_service_, &sync_service_});
+    grpc_server_ = GrpcServer::StartInProcess(
+        {&search_service_, &reflected_write_service_, this, &audit_service_, &sync_service_});
     grpc_server_->SetServing(false);
 
     // Both addresses accept both protocols.
     RpcService service = CreateNativeService(threads_);
-    service.create_http2_session = CreateGrpcSessionFactory(
-        {.native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH}},
-         .relay_channels = grpc_server_->CreateRelayChannels()});
+    GrpcSessionOptions grpc_options = {
+        .native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH}},
+        .relay_channels = grpc_server_->CreateRelayChannels()};
+    write_service_->AddMethods(contexts, service, grpc_options);
+    service.create_http2_session = CreateGrpcSessionFactory(std::move(grpc_options));
     ASSIGN_OR_RETURN(rpc_server_, RpcServer::Start(CreateServerOptions(options_.native_address),
                                                    security_, std::move(service), contexts));
     ASSIGN_OR_RETURN(const std::string grpc_address,
@@ -191,6 +210,9 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   std::unique_ptr<ListCache> cache_;
   std::unique_ptr<GroupCache> group_cache_;
   TrafficSampler sampler_{options_.audit};
+  std::unique_ptr<LogClient> log_client_;
+  std::unique_ptr<PollingFollower> log_follower_;
+  std::unique_ptr<WriteService> write_service_;
   std::mutex view_mutex_;
   std::atomic<bool> is_stopping_ = false;
   // `state_` for other threads: the listeners must be bound before the state can register them.
@@ -199,8 +221,9 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   std::vector<std::unique_ptr<ServingThread>> threads_;
 
   std::unique_ptr<RpcServer> rpc_server_;
-  // Receives no calls; it makes reflection list the service.
+  // These receive no calls; they make reflection list the services.
   v1::SearchService::CallbackService search_service_;
+  v1::WriteService::CallbackService reflected_write_service_;
   AuditService audit_service_{*security_, sampler_};
   CatalogSyncService sync_service_{*security_, published_state_};
   std::unique_ptr<GrpcServer> grpc_server_;

@@ -27,4 +27,11 @@ absl::Status ValidateModelTag(std::string_view model_tag) {
   return model_tag.empty() ? absl::OkStatus() : ValidateName("model_tag", model_tag);
 }
 
+absl::Status ValidateRequestId(std::string_view request_id) {
+  constexpr size_t kMaxBytes = 128;
+  if (request_id.size() <= kMaxBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("request_id has %d bytes; the limit is %d", request_id.size(), kMaxBytes));
+}
+
 }  // namespace flashvec

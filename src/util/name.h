@@ -17,4 +17,7 @@ absl::Status ValidateName(std::string_view field, std::string_view name);
 // Like ValidateName, but also accepts the default tag, which is empty.
 absl::Status ValidateModelTag(std::string_view model_tag);
 
+// Returns INVALID_ARGUMENT if `request_id` is too long.
+absl::Status ValidateRequestId(std::string_view request_id);
+
 }  // namespace flashvec

@@ -7,14 +7,9 @@
 
 #include "util/status_macros.h"
 
-namespace flashvec {
+#include "util/name.h"
 
-absl::Status ValidateRequestId(std::string_view request_id) {
-  constexpr size_t kMaxBytes = 128;
-  if (request_id.size() <= kMaxBytes) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrFormat("request_id has %d bytes; the limit is %d", request_id.size(), kMaxBytes));
-}
+namespace flashvec {
 
 std::string_view GetCommandSuffix(const v1::UpdateDenylistRequest& request) {
   return request.allow_ids().empty() ? " (deny)" : " (allow)";

@@ -17,9 +17,6 @@ namespace flashvec {
 // A log keeps this many requests of each command.
 inline constexpr int kRequestLogCapacity = 1000;
 
-// Returns INVALID_ARGUMENT if `request_id` is too long.
-absl::Status ValidateRequestId(std::string_view request_id);
-
 // Distinguishes the commands that share a request type, as a suffix of the type's name.
 std::string_view GetCommandSuffix(const v1::UpdateDenylistRequest& request);
 std::string_view GetCommandSuffix(const v1::PublishRequest& request);

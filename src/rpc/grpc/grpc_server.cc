@@ -40,7 +40,8 @@ std::string_view FindHeader(const Metadata& metadata, const char* name) {
 class ReflectingServerBuilder : public grpc::ServerBuilder {
  public:
   explicit ReflectingServerBuilder(const GrpcServerOptions& options) {
-    SetMaxReceiveMessageSize(options.max_request_bytes);
+    SetMaxReceiveMessageSize(
+        std::max(options.max_request_bytes, options.max_cluster_request_bytes));
     SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(options.max_thread_count));
     // By default gRPC cancels calls when more than 1,000 wait for a handler, as they do when all
     // clients call at once.
@@ -125,7 +126,9 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
       .limits = {.max_message_bytes = static_cast<size_t>(options.max_request_bytes),
                  .max_pending_output_bytes = kMaxPendingOutputBytes},
       .max_connection_count =
-          std::min<size_t>(options.max_connection_count, sysconf(_SC_OPEN_MAX) / 8 * 7)};
+          std::min<size_t>(options.max_connection_count, sysconf(_SC_OPEN_MAX) / 8 * 7),
+      .max_write_request_bytes = static_cast<size_t>(options.max_cluster_request_bytes),
+      .write_role = Role::kCluster};
   const RpcService service = {.create_http2_session = CreateGrpcSessionFactory(
                                   {.relay_channels = server->CreateRelayChannels()})};
   const std::shared_ptr<const Security> unowned_security(std::shared_ptr<void>(), &security);

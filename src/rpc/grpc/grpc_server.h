@@ -21,6 +21,8 @@ struct GrpcServerOptions {
   std::string address = "127.0.0.1:0";
   // Larger requests fail with RESOURCE_EXHAUSTED.
   int max_request_bytes = 16 << 20;
+  // If positive, the limit for callers with the cluster token.
+  int max_cluster_request_bytes = 0;
   int max_connection_count = 20'000;
   // Bounds the threads of synchronous services; further calls fail with RESOURCE_EXHAUSTED.
   int max_thread_count = 256;

@@ -20,11 +20,6 @@ namespace {
 constexpr Duration kInitialBackoff = std::chrono::milliseconds(50);
 constexpr Duration kMaxBackoff = std::chrono::seconds(1);
 
-// A server that shuts down cancels its calls.
-bool IsRetriable(grpc::StatusCode code) {
-  return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED;
-}
-
 // gRPC reports a request that it has not sent only in the message, and so does LeaderScoped. Any
 // other message counts as an unknown outcome. python/flashvec/_admin.py has the same list.
 bool MayHaveReachedLeader(const grpc::Status& status) {
@@ -37,6 +32,11 @@ bool MayHaveReachedLeader(const grpc::Status& status) {
 }
 
 }  // namespace
+
+// A server that shuts down cancels its calls.
+bool IsRetriableOnAnotherController(grpc::StatusCode code) {
+  return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED;
+}
 
 absl::StatusOr<std::unique_ptr<LeaderChannel>> LeaderChannel::Create(
     const std::vector<std::string>& controller_addresses, const Security& security, Role role) {
@@ -63,7 +63,7 @@ absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, 
       SetCallTimeout(context, options.request_timeout);
       const std::stop_callback cancel_on_stop(options.stop_token, [&] { context.TryCancel(); });
       const grpc::Status status = send(channels_[index], context);
-      if (!IsRetriable(status.error_code())) {
+      if (!IsRetriableOnAnotherController(status.error_code())) {
         leader_index_ = index;
         if (status.ok() || status.error_code() == grpc::UNKNOWN || !is_outcome_unknown) {
           return FromGrpcStatus(status);

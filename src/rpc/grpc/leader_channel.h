@@ -32,6 +32,8 @@ struct LeaderCallOptions {
   bool is_change = false;
 };
 
+bool IsRetriableOnAnotherController(grpc::StatusCode code);
+
 // Channels to all controllers. Followers answer UNAVAILABLE, so a call tries each address in turn,
 // starting with the one that answered last. Thread-safe.
 //

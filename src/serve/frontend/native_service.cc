@@ -41,11 +41,7 @@ absl::Status CheckSearchLimits(const v1::SearchRequest& request) {
 
 template <typename Request>
 absl::Status ParseRequest(std::string_view bytes, Request& request) {
-  RETURN_IF_ERROR(CheckRequestEncoding(*Request::descriptor(), bytes));
-  if (!request.ParseFromString(bytes)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat("the request is not a valid ", request.GetTypeName()));
-  }
+  RETURN_IF_ERROR(ParseCheckedRequest(bytes, request));
   if constexpr (std::is_same_v<Request, v1::SearchRequest>) return CheckSearchLimits(request);
   return absl::OkStatus();
 }

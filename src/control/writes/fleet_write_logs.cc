@@ -1,0 +1,95 @@
+#include "control/writes/fleet_write_logs.h"
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+
+#include "control/fleet/catalog_leader.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+class FleetLogCatalog final : public LogCatalog {
+ public:
+  explicit FleetLogCatalog(std::shared_ptr<FleetManager> fleet) : fleet_(std::move(fleet)) {}
+
+  absl::StatusOr<uint64_t> GetTerm() override {
+    RETURN_IF_ERROR(leader_.editor().WaitForRecovery());
+    return leader_.editor().GetTerm();
+  }
+
+  absl::Status ConfirmLeadership() override {
+    return MakeRetriable(leader_.editor().Commit({}).status());
+  }
+
+  std::shared_ptr<const pb::IndexRecord> GetIndexRecord(const std::string& index) override {
+    return leader_.sync().Read([&](const CatalogReplica& replica, LeaseTime) {
+      const auto entry = replica.records().indexes.find(index);
+      return (entry == replica.records().indexes.end() ? IndexEntry() : entry->second).record;
+    });
+  }
+
+  std::vector<std::string> ListIndexesWithWrites() override {
+    return leader_.sync().Read([](const CatalogReplica& replica, LeaseTime) {
+      std::vector<std::string> names;
+      for (const auto& [name, index] : replica.records().indexes) {
+        if (index->has_writes()) names.push_back(name);
+      }
+      return names;
+    });
+  }
+
+  absl::Status EnableWrites(const std::string& index) override {
+    ASSIGN_OR_RETURN(const Catalog catalog, leader_.editor().Read());
+    RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
+    const auto set_flag = [](pb::IndexRecord& record) {
+      record.set_has_writes(true);
+      return absl::OkStatus();
+    };
+    RETURN_IF_ERROR(leader_.editor().EditIndex(index, set_flag).status());
+    return MakeRetriable(leader_.AcknowledgeChanges());
+  }
+
+ private:
+  static absl::Status MakeRetriable(const absl::Status& status) {
+    return status.ok() ? status : absl::UnavailableError(status.message());
+  }
+
+  const std::shared_ptr<FleetManager> fleet_;
+  CatalogLeader& leader_ = fleet_->GetCatalogLeader();
+};
+
+}  // namespace
+
+FleetWriteLogs::FleetWriteLogs(ObjectStore& store, const std::shared_ptr<FleetManager>& fleet)
+    : store_(store),
+      catalog_(std::make_shared<FleetLogCatalog>(fleet)),
+      leader_(std::make_shared<LogLeader>(store, catalog_)) {}
+
+absl::StatusOr<std::shared_ptr<const pb::IndexRecord>> FleetWriteLogs::GetIndexRecord(
+    std::string_view index) {
+  RETURN_IF_ERROR(catalog_->GetTerm().status());
+  return catalog_->GetIndexRecord(std::string(index));
+}
+
+absl::StatusOr<LogRange> FleetWriteLogs::GetRange(std::string_view index) {
+  ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
+  if (record->has_writes()) return ReadLogRange(store_, index);
+  return LogRange{record->min_revision(), record->min_revision()};
+}
+
+absl::Status FleetWriteLogs::TrimLog(std::string_view index, uint64_t revision) {
+  ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
+  if (!record->has_writes()) return absl::OkStatus();
+  return flashvec::TrimLog(StoredLog(store_, index), revision);
+}
+
+absl::Status FleetWriteLogs::DiscardWritesIfDropped(std::string_view index) {
+  return leader_->DiscardRecordsIfDropped(std::string(index));
+}
+
+}  // namespace flashvec

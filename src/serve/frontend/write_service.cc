@@ -1,0 +1,151 @@
+#include "serve/frontend/write_service.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <asio/post.hpp>
+
+#include "flashvec/internal/peer.pb.h"
+#include "rpc/request_encoding.h"
+#include "rpc/write_limits.h"
+#include "serve/state/version_data.h"
+#include "util/status_macros.h"
+#include "writelog/write_validation.h"
+
+namespace flashvec {
+namespace {
+
+// Also the limit, so that a shutdown need not wait longer.
+constexpr Duration kDefaultTimeout = std::chrono::seconds(30);
+constexpr size_t kMaxPendingBytes = 4 * kMaxWriteRequestBytes;
+// The memory of a call besides its request.
+constexpr size_t kCallOverheadBytes = size_t{8} << 10;
+constexpr size_t kValidationThreadCount = 2;
+constexpr size_t kStoreThreadCount = 8;
+
+}  // namespace
+
+WriteService::WriteService(LogClient& client, PollingFollower& follower, ViewSource get_view)
+    : client_(client),
+      follower_(follower),
+      get_view_(std::move(get_view)),
+      store_pool_(kStoreThreadCount),
+      validation_pool_(kValidationThreadCount) {}
+
+template <typename Response>
+void WriteService::AcceptCall(const Handler& handler, asio::io_context& context,
+                              std::string_view request, ServerCall server_call) {
+  const size_t byte_count = request.size() + kCallOverheadBytes;
+  Call call = {std::string(request), Clock::now(), server_call.deadline()};
+  // Once it is answered, any thread may destroy it.
+  const auto shared_call = std::make_shared<ServerCall>(std::move(server_call));
+  call.on_done = [this, &context, shared_call,
+                  byte_count](const absl::StatusOr<uint64_t>& revision) {
+    asio::post(context, [shared_call, revision] {
+      Response response;
+      response.set_revision(revision.value_or(0));
+      revision.ok() ? shared_call->Reply(response) : shared_call->Fail(revision.status());
+    });
+    const std::lock_guard lock(mutex_);
+    pending_bytes_ -= byte_count;
+  };
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) return shared_call->Fail(absl::UnavailableError("the node is shutting down"));
+  if (pending_bytes_ >= kMaxPendingBytes) {
+    return shared_call->Fail(absl::UnavailableError(
+        absl::StrCat("the node already has ", pending_bytes_, " bytes of unfinished writes")));
+  }
+  pending_bytes_ += byte_count;
+  validation_pool_.PostTask([handler, call = std::move(call)] {
+    if (const absl::Status status = handler(call); !status.ok()) call.on_done(status);
+  });
+}
+
+void WriteService::AddMethods(const std::vector<asio::io_context*>& contexts, RpcService& service,
+                              GrpcSessionOptions& grpc_options) {
+  const auto add_method = [&](const std::string& name, pb::NodeMethod method, Role role,
+                              auto accept_call, const Handler& handler) {
+    const auto number = static_cast<MethodNumber>(method);
+    grpc_options.native_methods["/flashvec.v1.WriteService/" + name] = number;
+    service.methods.push_back(
+        {number, role, [=, this](size_t thread_index, std::string_view request, ServerCall call) {
+           (this->*accept_call)(handler, *contexts[thread_index], request, std::move(call));
+         }});
+  };
+  for (const auto& [name, method, kind] :
+       {std::tuple("Upsert", pb::NODE_METHOD_UPSERT, pb::WRITE_KIND_UPSERT),
+        std::tuple("Update", pb::NODE_METHOD_UPDATE, pb::WRITE_KIND_UPDATE),
+        std::tuple("Delete", pb::NODE_METHOD_DELETE, pb::WRITE_KIND_DELETE)}) {
+    add_method(name, method, Role::kWrite, &WriteService::AcceptCall<v1::WriteResponse>,
+               std::bind_front(&WriteService::StartWrite, this, kind));
+  }
+  add_method("GetRevision", pb::NODE_METHOD_GET_REVISION, Role::kQuery,
+             &WriteService::AcceptCall<v1::GetRevisionResponse>,
+             std::bind_front(&WriteService::StartGetRevision, this));
+}
+
+void WriteService::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  validation_pool_.WaitUntilIdle();
+  client_.StopAppends();
+  store_pool_.WaitUntilIdle();
+}
+
+absl::StatusOr<std::shared_ptr<const IndexView>> WriteService::GetIndexView(
+    std::string_view index) const {
+  const std::shared_ptr<const ServingView> view = get_view_();
+  if (view == nullptr) return absl::UnavailableError("the node is starting");
+  RETURN_IF_ERROR(view->CheckLease());
+  ASSIGN_OR_RETURN(const IndexView* index_view, view->FindIndex(index));
+  return std::shared_ptr<const IndexView>(view, index_view);
+}
+
+absl::Status WriteService::StartWrite(pb::WriteKind kind, const Call& call) {
+  v1::WriteRequest request;
+  RETURN_IF_ERROR(ParseCheckedRequest(call.request, request));
+  Duration timeout = std::chrono::microseconds(request.timeout_us());
+  if (timeout == Duration::zero() || timeout > kDefaultTimeout) timeout = kDefaultTimeout;
+  ASSIGN_OR_RETURN(const auto index, GetIndexView(request.index()));
+  ASSIGN_OR_RETURN(const LoadedVersion* version, index->SelectVersion(request.model_tag()));
+  ASSIGN_OR_RETURN(pb::AppendRequest append,
+                   CreateAppendRequest(kind, std::move(request), version->data->manifest()));
+  client_.StartAppend(std::move(append), std::min(call.deadline, call.arrival_time + timeout),
+                      call.on_done);
+  return absl::OkStatus();
+}
+
+absl::Status WriteService::StartGetRevision(const Call& call) {
+  v1::GetRevisionRequest request;
+  RETURN_IF_ERROR(ParseCheckedRequest(call.request, request));
+  ASSIGN_OR_RETURN(const auto index, GetIndexView(request.index()));
+  if (!index->has_writes) {
+    call.on_done(index->min_revision);
+    return absl::OkStatus();
+  }
+  const std::lock_guard lock(mutex_);
+  const auto [entry, is_first] = revision_calls_.try_emplace(index->name);
+  entry->second.push_back(call.on_done);
+  if (is_first) store_pool_.PostTask([this, name = index->name] { ReadRevisions(name); });
+  return absl::OkStatus();
+}
+
+void WriteService::ReadRevisions(const std::string& index) {
+  std::unique_lock lock(mutex_);
+  const std::vector<RevisionCallback> calls = std::exchange(revision_calls_[index], {});
+  lock.unlock();
+  const absl::StatusOr<uint64_t> revision = follower_.ReadHeadRevision(index);
+  for (const RevisionCallback& on_done : calls) on_done(revision);
+  lock.lock();
+  if (revision_calls_[index].empty()) {
+    revision_calls_.erase(index);
+  } else {
+    store_pool_.PostTask([this, index] { ReadRevisions(index); });
+  }
+}
+
+}  // namespace flashvec

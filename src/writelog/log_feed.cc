@@ -1,0 +1,140 @@
+#include "writelog/log_feed.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// A follower that is further behind reads the store.
+constexpr Duration kUpdateRetention = std::chrono::seconds(60);
+constexpr size_t kMaxRetainedBytes = size_t{256} << 20;
+// A response ends with the update that exceeds this size.
+constexpr size_t kResponseBytes = size_t{16} << 20;
+// These bound the effect of a node that dies after its report.
+constexpr Duration kReportLifetime = std::chrono::seconds(3);
+constexpr Duration kBacklogReportLifetime = std::chrono::seconds(1);
+
+}  // namespace
+
+void LogFeed::PublishUpdate(pb::LogUpdate update) {
+  const std::lock_guard lock(mutex_);
+  const auto [entry, is_new] = heads_.try_emplace(update.index());
+  pb::LogUpdate& head = entry->second;
+  if (!is_new && head.head_revision() == update.head_revision() &&
+      head.is_verified() == update.is_verified()) {
+    return;
+  }
+  head.set_index(update.index());
+  head.set_head_revision(update.head_revision());
+  head.set_is_verified(update.is_verified());
+  ++update_count_;
+  segment_bytes_ += update.segment().size();
+  updates_.push_back({GetLeaseTime(), std::make_shared<const pb::LogUpdate>(std::move(update))});
+  EvictUpdates();
+  ReleaseWaitingPolls();
+}
+
+void LogFeed::EvictUpdates() {
+  const LeaseTime min_time = GetLeaseTime() - kUpdateRetention;
+  while (!updates_.empty() &&
+         (segment_bytes_ > kMaxRetainedBytes || updates_.front().time < min_time)) {
+    segment_bytes_ -= updates_.front().update->segment().size();
+    updates_.pop_front();
+  }
+}
+
+void LogFeed::SetConfirmationTime(LeaseTime time) {
+  const std::lock_guard lock(mutex_);
+  confirmation_time_ = std::max(confirmation_time_, time);
+}
+
+LeaseTime LogFeed::GetConfirmationTime() const {
+  const std::lock_guard lock(mutex_);
+  return confirmation_time_;
+}
+
+bool LogFeed::IsRetained(const pb::FeedCursor& cursor) const {
+  return cursor.feed_id() == feed_id_ && cursor.update_count() <= update_count_ &&
+         update_count_ - cursor.update_count() <= updates_.size();
+}
+
+void LogFeed::StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse& response,
+                        PollCallback on_done) {
+  const LeaseTime now = GetLeaseTime();
+  Poll poll = {request.cursor(), now, &response, std::move(on_done)};
+  const std::lock_guard lock(mutex_);
+  followers_.erase(request.follower_id());
+  if (!request.reports().empty()) followers_[request.follower_id()] = {now, request.reports()};
+  if (stop_error_.ok() && IsRetained(poll.cursor) && poll.cursor.update_count() == update_count_) {
+    waiting_polls_.push_back(std::move(poll));
+  } else {
+    response_pool_.PostTask([this, poll = std::move(poll)] { poll.on_done(FillResponse(poll)); });
+  }
+}
+
+void LogFeed::ReleaseWaitingPolls() {
+  for (Poll& poll : std::exchange(waiting_polls_, {})) {
+    response_pool_.PostTask([this, poll = std::move(poll)] { poll.on_done(FillResponse(poll)); });
+  }
+}
+
+absl::Status LogFeed::FillResponse(const Poll& poll) const {
+  pb::PollLogsResponse& response = *poll.response;
+  std::vector<std::shared_ptr<const pb::LogUpdate>> updates;
+  std::unique_lock lock(mutex_);
+  RETURN_IF_ERROR(stop_error_);
+  size_t omitted_count = 0;
+  if (IsRetained(poll.cursor)) {
+    omitted_count = update_count_ - poll.cursor.update_count();
+    for (size_t byte_count = 0; omitted_count > 0 && byte_count < kResponseBytes; --omitted_count) {
+      updates.push_back(updates_[updates_.size() - omitted_count].update);
+      byte_count += updates.back()->segment().size();
+    }
+  } else {
+    for (const auto& [index, head] : heads_) *response.add_updates() = head;
+  }
+  response.mutable_cursor()->set_feed_id(feed_id_);
+  response.mutable_cursor()->set_update_count(update_count_ - omitted_count);
+  if (omitted_count == 0 && confirmation_time_ != LeaseTime::min()) {
+    const Duration age = std::max(poll.arrival_time - confirmation_time_, Duration::zero());
+    response.set_age_us(std::chrono::ceil<std::chrono::microseconds>(age).count());
+  }
+  lock.unlock();
+  for (const auto& update : updates) *response.add_updates() = *update;
+  return absl::OkStatus();
+}
+
+void LogFeed::SendHeartbeats() {
+  const std::lock_guard lock(mutex_);
+  EvictUpdates();
+  const LeaseTime min_time = GetLeaseTime() - kReportLifetime;
+  std::erase_if(followers_, [&](const auto& entry) { return entry.second.time < min_time; });
+  ReleaseWaitingPolls();
+}
+
+void LogFeed::Stop(const absl::Status& error) {
+  const std::lock_guard lock(mutex_);
+  stop_error_ = error;
+  ReleaseWaitingPolls();
+}
+
+pb::LogReport LogFeed::GetReport(const std::string& index) const {
+  pb::LogReport result;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, follower] : followers_) {
+    const auto entry = follower.reports.find(index);
+    if (entry == follower.reports.end()) continue;
+    const pb::LogReport& report = entry->second;
+    result.set_known_revision(std::max(result.known_revision(), report.known_revision()));
+    if (!report.refusal().empty()) result.set_refusal(report.refusal());
+    if (report.is_behind() && GetLeaseTime() - follower.time < kBacklogReportLifetime) {
+      result.set_is_behind(true);
+    }
+  }
+  return result;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,341 @@
+#include "writelog/log_leader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/records.h"
+#include "flashvec/internal/log_service.grpc.pb.h"
+#include "rpc/grpc/grpc_server.h"
+#include "rpc/grpc/grpc_status.h"
+#include "util/status_macros.h"
+#include "writelog/write_record.h"
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+// Of logs that are written at once.
+constexpr size_t kMaxThreadCount = 128;
+constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
+// A segment ends with the call that reaches one of these. They bound what the nodes receive before
+// they can report a backlog.
+constexpr size_t kSegmentRowCount = 20'000;
+constexpr size_t kSegmentBytes = size_t{16} << 20;
+
+absl::Status CreateStoppedError() { return absl::UnavailableError("the leader's term has ended"); }
+
+class LogService final : public pb::LogService::CallbackService {
+ public:
+  LogService(const LeaderScoped<LogLeader>& leader, const Security& security)
+      : leader_(leader), security_(security) {}
+
+  grpc::ServerUnaryReactor* Append(grpc::CallbackServerContext* context,
+                                   const pb::AppendRequest* request,
+                                   pb::AppendResponse* response) override {
+    return StartCall(*context, [&](LogLeader& leader, grpc::ServerUnaryReactor* reactor) {
+      leader.StartAppend(*request, [reactor, response](const absl::StatusOr<uint64_t>& revision) {
+        response->set_revision(revision.value_or(0));
+        reactor->Finish(ToGrpcStatus(revision.status()));
+      });
+    });
+  }
+
+  grpc::ServerUnaryReactor* PollLogs(grpc::CallbackServerContext* context,
+                                     const pb::PollLogsRequest* request,
+                                     pb::PollLogsResponse* response) override {
+    return StartCall(*context, [&](LogLeader& leader, grpc::ServerUnaryReactor* reactor) {
+      leader.StartPoll(*request, *response, [reactor](const absl::Status& status) {
+        reactor->Finish(ToGrpcStatus(status));
+      });
+    });
+  }
+
+ private:
+  grpc::ServerUnaryReactor* StartCall(
+      grpc::CallbackServerContext& context,
+      absl::FunctionRef<void(LogLeader&, grpc::ServerUnaryReactor*)> start) const {
+    const absl::Status status = AuthorizeCall(security_, context, Role::kCluster);
+    const absl::StatusOr<std::shared_ptr<LogLeader>> leader = status.ok() ? leader_.Get() : status;
+    if (!leader.ok()) return FinishCall(context, leader.status());
+    grpc::ServerUnaryReactor* reactor = context.DefaultReactor();
+    start(**leader, reactor);
+    return reactor;
+  }
+
+  const LeaderScoped<LogLeader>& leader_;
+  const Security& security_;
+};
+
+}  // namespace
+
+LogLeader::LogLeader(ObjectStore& store, std::shared_ptr<LogCatalog> catalog)
+    : store_(store),
+      catalog_(std::move(catalog)),
+      pool_(kMaxThreadCount),
+      confirmation_thread_(kMaintenanceInterval,
+                           [this] {
+                             if (catalog_->ListIndexesWithWrites().empty()) return;
+                             ConfirmLeadership().IgnoreError();
+                           }),
+      maintenance_thread_(kMaintenanceInterval, [this] { MaintainLogs(); }) {}
+
+LogLeader::~LogLeader() {
+  Stop();
+  WaitUntilStopped();
+}
+
+void LogLeader::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  feed_.Stop(CreateStoppedError());
+  FailQueuedCalls(TimePoint::max(), CreateStoppedError());
+}
+
+void LogLeader::WaitUntilStopped() { pool_.WaitUntilIdle(); }
+
+LogLeader::Log& LogLeader::GetLog(const std::string& index) {
+  return logs_.try_emplace(index, store_, index).first->second;
+}
+
+void LogLeader::StartAppend(pb::AppendRequest request, const AppendCallback& on_done) {
+  const absl::Status status = [&]() -> absl::Status {
+    RETURN_IF_ERROR(CheckRecord(request.record()));
+    const size_t byte_count = request.SpaceUsedLong();
+    const TimePoint deadline = Clock::now() + std::chrono::microseconds(request.timeout_us());
+    const std::lock_guard lock(mutex_);
+    if (is_stopped_) return CreateStoppedError();
+    Log& log = GetLog(request.index());
+    if (log.queued_bytes >= kMaxQueuedBytes) {
+      return absl::UnavailableError(absl::StrCat(log.queued_bytes, " bytes of writes to index ",
+                                                 request.index(), " are already waiting"));
+    }
+    log.queued_bytes += byte_count;
+    log.calls.push_back({std::move(request), byte_count, deadline, on_done});
+    ScheduleLog(log);
+    return absl::OkStatus();
+  }();
+  if (!status.ok()) on_done(status);
+}
+
+void LogLeader::StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse& response,
+                          LogFeed::PollCallback on_done) {
+  feed_.StartPoll(request, response, std::move(on_done));
+  const std::lock_guard lock(mutex_);
+  for (Log* log : std::exchange(delayed_logs_, {})) ScheduleLog(*log);
+}
+
+void LogLeader::ScheduleLog(Log& log) {
+  if (is_stopped_ || log.is_scheduled || (log.calls.empty() && !log.needs_refresh)) return;
+  const bool may_append = !feed_.GetReport(log.stored.index()).is_behind();
+  if (!may_append) delayed_logs_.insert(&log);
+  if (!may_append && !log.needs_refresh) return;
+  log.is_scheduled = true;
+  pool_.PostTask([this, &log, may_append] { ProcessLog(log, may_append); });
+}
+
+std::vector<LogLeader::QueuedCall> LogLeader::TakeBatch(Log& log) {
+  std::vector<QueuedCall> batch;
+  size_t row_count = 0;
+  size_t byte_count = 0;
+  while (!log.calls.empty() && row_count < kSegmentRowCount && byte_count < kSegmentBytes) {
+    const QueuedCall& call = batch.emplace_back(std::move(log.calls.front()));
+    log.calls.pop_front();
+    row_count += call.request.record().ids_size();
+    byte_count += call.byte_count;
+  }
+  log.queued_bytes -= byte_count;
+  return batch;
+}
+
+void LogLeader::ProcessLog(Log& log, bool may_append) {
+  std::unique_lock writer_lock(log.writer_mutex);
+  std::unique_lock lock(mutex_);
+  const bool needs_refresh = std::exchange(log.needs_refresh, false) && !is_stopped_;
+  std::vector<QueuedCall> batch;
+  if (may_append) batch = TakeBatch(log);
+  lock.unlock();
+
+  if (needs_refresh) RefreshLog(log).IgnoreError();
+  std::vector<absl::StatusOr<uint64_t>> results;
+  if (!batch.empty()) results = AppendBatch(log, batch);
+  PublishHead(log);
+  writer_lock.unlock();
+
+  const bool has_lease = GetLeaseTime() - kLeaseDuration < feed_.GetConfirmationTime();
+  const absl::Status leadership =
+      batch.empty() || has_lease ? absl::OkStatus() : ConfirmLeadership();
+  for (size_t i = 0; i < batch.size(); ++i) {
+    batch[i].on_done(leadership.ok() ? results[i] : leadership);
+  }
+  lock.lock();
+  log.is_scheduled = false;
+  ScheduleLog(log);
+}
+
+absl::Status LogLeader::OpenWriter(Log& log) {
+  if (log.writer != nullptr) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const uint64_t term, catalog_->GetTerm());
+  log.writer = std::make_unique<LogWriter>(log.stored, term);
+  return absl::OkStatus();
+}
+
+absl::Status LogLeader::RefreshLog(Log& log) {
+  const bool is_verifying = GetLeaseTime() >= verification_time_;
+  const std::string& index = log.stored.index();
+  absl::Status status = [&]() -> absl::Status {
+    RETURN_IF_ERROR(OpenWriter(log));
+    const uint64_t known_revision = feed_.GetReport(index).known_revision();
+    RETURN_IF_ERROR(log.writer->RefreshHead());
+    if (is_verifying) log.is_verified = true;
+    RETURN_IF_ERROR(log.writer->AdvanceRevision(catalog_->GetIndexRecord(index)->min_revision()));
+    if (known_revision <= log.writer->head_revision()) return absl::OkStatus();
+    return absl::DataLossError(absl::StrCat("the write log of index ", index, " ends at revision ",
+                                            log.writer->head_revision(),
+                                            ", but a node has revision ", known_revision));
+  }();
+  log.may_be_outdated = !status.ok();
+  if (std::exchange(log.logged_status, status).code() != status.code() && !status.ok()) {
+    spdlog::warn("cannot open the write log of index {}: {}", index, status.message());
+  }
+  PublishHead(log);
+  return status;
+}
+
+absl::Status LogLeader::PrepareAppend(Log& log) {
+  RETURN_IF_ERROR(OpenWriter(log));
+  const std::string& index = log.stored.index();
+  const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
+  if (record->name().empty() || IsDropped(*record)) {
+    return absl::NotFoundError(absl::StrCat("index ", index, " does not exist"));
+  }
+  if (!record->has_writes()) {
+    RETURN_IF_ERROR(log.stored.CheckConditionalWrites());
+    RETURN_IF_ERROR(log.stored.CreateLog());
+  }
+  if (NeedsRefresh(log)) RETURN_IF_ERROR(RefreshLog(log));
+  // An earlier attempt may have set the flag without its acknowledgement.
+  if (record->has_writes() && log.writer->head_revision() > record->min_revision()) {
+    return absl::OkStatus();
+  }
+  return catalog_->EnableWrites(index);
+}
+
+std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log,
+                                                             std::span<QueuedCall> batch) {
+  const std::string& index = log.stored.index();
+  const absl::Status status = PrepareAppend(log);
+  std::vector<absl::StatusOr<uint64_t>> results(
+      batch.size(),
+      status.ok() ? absl::NotFoundError(absl::StrCat("index ", index, " was dropped")) : status);
+  if (!status.ok()) return results;
+
+  const uint64_t dropped_version = catalog_->GetIndexRecord(index)->last_dropped_version();
+  std::vector<pb::AppendRequest> requests;
+  std::vector<size_t> positions;
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (batch[i].request.version() <= dropped_version) continue;
+    requests.push_back(std::move(batch[i].request));
+    positions.push_back(i);
+  }
+  const std::string refusal = feed_.GetReport(index).refusal();
+  const auto revisions = log.writer->AppendCalls(
+      requests, refusal.empty() ? absl::OkStatus() : absl::ResourceExhaustedError(refusal));
+  for (size_t i = 0; i < positions.size(); ++i) {
+    results[positions[i]] = revisions[i];
+    if (absl::IsUnavailable(revisions[i].status())) log.may_be_outdated = true;
+  }
+  return results;
+}
+
+void LogLeader::PublishHead(Log& log) {
+  if (log.writer == nullptr) return;
+  log.head_revision = log.writer->head_revision();
+  pb::LogUpdate update;
+  update.set_index(log.stored.index());
+  update.set_head_revision(log.head_revision);
+  update.set_is_verified(log.is_verified);
+  update.set_segment(log.writer->TakeNewestSegment());
+  feed_.PublishUpdate(std::move(update));
+}
+
+absl::Status LogLeader::DiscardRecordsIfDropped(const std::string& index) {
+  const uint64_t restart_revision = absl::ToUnixMicros(absl::Now());
+  const auto find_dropped_version = [&]() -> std::optional<uint64_t> {
+    const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
+    if (!record->has_writes() || !IsDropped(*record)) return std::nullopt;
+    return record->last_dropped_version();
+  };
+  RETURN_IF_ERROR(catalog_->GetTerm().status());
+  if (!find_dropped_version()) return absl::OkStatus();
+  std::unique_lock lock(mutex_);
+  if (is_stopped_) return CreateStoppedError();
+  Log& log = GetLog(index);
+  lock.unlock();
+
+  const std::lock_guard writer_lock(log.writer_mutex);
+  // The index may have been created and written while this thread waited.
+  const std::optional<uint64_t> dropped_version = find_dropped_version();
+  if (!dropped_version || dropped_version == log.discarded_version) return absl::OkStatus();
+  RETURN_IF_ERROR(OpenWriter(log));
+  RETURN_IF_ERROR(log.writer->DiscardRecords(restart_revision));
+  log.discarded_version = dropped_version;
+  PublishHead(log);
+  return absl::OkStatus();
+}
+
+void LogLeader::FailQueuedCalls(TimePoint max_deadline, const absl::Status& error) {
+  std::vector<QueuedCall> failed_calls;
+  std::unique_lock lock(mutex_);
+  for (auto& [index, log] : logs_) {
+    if (log.calls.empty()) continue;
+    for (QueuedCall& call : std::exchange(log.calls, {})) {
+      if (call.deadline > max_deadline) {
+        log.calls.push_back(std::move(call));
+      } else {
+        log.queued_bytes -= call.byte_count;
+        failed_calls.push_back(std::move(call));
+      }
+    }
+  }
+  lock.unlock();
+  for (const QueuedCall& call : failed_calls) call.on_done(error);
+}
+
+absl::Status LogLeader::ConfirmLeadership() {
+  const LeaseTime start_time = GetLeaseTime();
+  RETURN_IF_ERROR(catalog_->ConfirmLeadership());
+  feed_.SetConfirmationTime(start_time);
+  return absl::OkStatus();
+}
+
+bool LogLeader::NeedsRefresh(const Log& log) const {
+  return log.may_be_outdated || (!log.is_verified && GetLeaseTime() >= verification_time_) ||
+         feed_.GetReport(log.stored.index()).known_revision() > log.head_revision;
+}
+
+void LogLeader::MaintainLogs() {
+  feed_.SendHeartbeats();
+  FailQueuedCalls(Clock::now(),
+                  absl::DeadlineExceededError("the write has waited for the object store, or for "
+                                              "nodes that are applying earlier writes"));
+  const std::vector<std::string> indexes = catalog_->ListIndexesWithWrites();
+  const std::lock_guard lock(mutex_);
+  for (const std::string& index : indexes) {
+    Log& log = GetLog(index);
+    log.needs_refresh = NeedsRefresh(log);
+    ScheduleLog(log);
+  }
+}
+
+std::unique_ptr<grpc::Service> CreateLogService(const LeaderScoped<LogLeader>& leader,
+                                                const Security& security) {
+  return std::make_unique<LogService>(leader, security);
+}
+
+}  // namespace flashvec

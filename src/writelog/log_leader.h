@@ -1,0 +1,142 @@
+// The leading controller's part of the write path: it commits the calls that have queued for each
+// index as one segment, and sends that to the nodes. See docs/writes.md.
+//
+// The store alone orders the segments. Leadership matters only for the nodes' freshness: a leader
+// acknowledges writes for kLeaseDuration after etcd has last confirmed it, so a successor that
+// reads a log kFencingDelay into its term knows every acknowledged write from then on, even without
+// the store.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+#include <grpcpp/impl/service_type.h>
+
+#include "flashvec/internal/catalog.pb.h"
+#include "rpc/grpc/leader_scoped.h"
+#include "rpc/security.h"
+#include "util/periodic_thread.h"
+#include "writelog/log_feed.h"
+#include "writelog/log_writer.h"
+
+namespace flashvec {
+
+// The catalog of one term. Thread-safe.
+class LogCatalog {
+ public:
+  virtual ~LogCatalog() = default;
+
+  // Waits briefly for the recovery of the catalog, before which the other methods may lack records.
+  virtual absl::StatusOr<uint64_t> GetTerm() = 0;
+  // Succeeds only if no later term had begun when it was called.
+  virtual absl::Status ConfirmLeadership() = 0;
+  // These two do no I/O. The record of an unknown index is empty.
+  virtual std::shared_ptr<const pb::IndexRecord> GetIndexRecord(const std::string& index) = 0;
+  virtual std::vector<std::string> ListIndexesWithWrites() = 0;
+  // Returns OK once every node that serves knows IndexRecord.has_writes.
+  virtual absl::Status EnableWrites(const std::string& index) = 0;
+};
+
+// Exists for one term. Thread-safe.
+class LogLeader {
+ public:
+  using AppendCallback = std::function<void(const absl::StatusOr<uint64_t>& revision)>;
+
+  // Does no I/O. `store` must outlive the object.
+  LogLeader(ObjectStore& store, std::shared_ptr<LogCatalog> catalog);
+  ~LogLeader();
+
+  // Fails the queued calls and all later ones with UNAVAILABLE. Does not block.
+  void Stop();
+  // Waits for the requests to the store that were running at Stop.
+  void WaitUntilStopped();
+
+  void StartAppend(pb::AppendRequest request, const AppendCallback& on_done);
+  void StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse& response,
+                 LogFeed::PollCallback on_done);
+
+  // Makes the log empty if `index` has one and is dropped. Blocks.
+  absl::Status DiscardRecordsIfDropped(const std::string& index);
+
+ private:
+  struct QueuedCall {
+    pb::AppendRequest request;
+    size_t byte_count = 0;
+    TimePoint deadline;
+    AppendCallback on_done;
+  };
+
+  struct Log {
+    Log(ObjectStore& store, const std::string& index) : stored(store, index) {}
+
+    const StoredLog stored;
+
+    // These require LogLeader::mutex_.
+    std::deque<QueuedCall> calls;
+    size_t queued_bytes = 0;
+    bool needs_refresh = false;
+    bool is_scheduled = false;
+
+    // Held during requests to the store, and for the members below.
+    std::mutex writer_mutex;
+    std::unique_ptr<LogWriter> writer;
+    // IndexRecord.last_dropped_version when the records were last discarded.
+    std::optional<uint64_t> discarded_version;
+    absl::Status logged_status;
+    // These may be read without the mutex.
+    std::atomic<uint64_t> head_revision = 0;
+    std::atomic<bool> is_verified = false;
+    // Until the first refresh, and after a commit with an unknown outcome.
+    std::atomic<bool> may_be_outdated = true;
+  };
+
+  // These three require `mutex_`.
+  Log& GetLog(const std::string& index);
+  void ScheduleLog(Log& log);
+  static std::vector<QueuedCall> TakeBatch(Log& log);
+
+  bool NeedsRefresh(const Log& log) const;
+  void ProcessLog(Log& log, bool may_append);
+  void FailQueuedCalls(TimePoint max_deadline, const absl::Status& error);
+  absl::Status ConfirmLeadership();
+  void MaintainLogs();
+
+  // These require `log.writer_mutex`.
+  absl::Status OpenWriter(Log& log);
+  absl::Status RefreshLog(Log& log);
+  absl::Status PrepareAppend(Log& log);
+  std::vector<absl::StatusOr<uint64_t>> AppendBatch(Log& log, std::span<QueuedCall> batch);
+  void PublishHead(Log& log);
+
+  ObjectStore& store_;
+  const std::shared_ptr<LogCatalog> catalog_;
+  const LeaseTime verification_time_ = GetLeaseTime() + kFencingDelay;
+  LogFeed feed_;
+
+  std::mutex mutex_;
+  bool is_stopped_ = false;
+  std::map<std::string, Log> logs_;
+  // Those whose calls wait for a node that is behind.
+  std::set<Log*> delayed_logs_;
+
+  ThreadPool pool_;
+  // Separate threads, so that a stalled etcd delays no heartbeat.
+  PeriodicThread confirmation_thread_;
+  PeriodicThread maintenance_thread_;
+};
+
+// pb::LogService. The references must outlive the result.
+std::unique_ptr<grpc::Service> CreateLogService(const LeaderScoped<LogLeader>& leader,
+                                                const Security& security);
+
+}  // namespace flashvec

@@ -1,0 +1,252 @@
+// A leader and followers in one process, over gRPC.
+#include <atomic>
+#include <future>
+#include <mutex>
+#include <numeric>
+#include <thread>
+
+#include <absl/synchronization/notification.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "rpc/grpc/grpc_server.h"
+#include "util/parallel.h"
+#include "util/testing/status_assertions.h"
+#include "util/testing/wait_until.h"
+#include "writelog/freshness_tracker.h"
+#include "writelog/log_leader.h"
+#include "writelog/polling_follower.h"
+#include "writelog/testing/delete_call.h"
+#include "writelog/testing/memory_store.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StatusCode;
+using ::testing::ElementsAre;
+
+// Has the one index "items".
+class FakeCatalog final : public LogCatalog {
+ public:
+  absl::StatusOr<uint64_t> GetTerm() override { return term.load(); }
+  absl::Status ConfirmLeadership() override {
+    return is_leader ? absl::OkStatus() : absl::UnavailableError("deposed");
+  }
+  std::shared_ptr<const pb::IndexRecord> GetIndexRecord(const std::string& index) override {
+    auto record = std::make_shared<pb::IndexRecord>();
+    record->set_name(index);
+    record->set_last_reserved_version(reserved_version);
+    record->set_last_dropped_version(dropped_version);
+    record->set_has_writes(has_writes);
+    return record;
+  }
+  std::vector<std::string> ListIndexesWithWrites() override {
+    if (has_writes) return {"items"};
+    return {};
+  }
+  absl::Status EnableWrites(const std::string& /*index*/) override {
+    has_writes = true;
+    return absl::OkStatus();
+  }
+
+  std::atomic<uint64_t> term = 0;
+  std::atomic<bool> is_leader = true;
+  std::atomic<bool> has_writes = false;
+  std::atomic<uint64_t> reserved_version = 1;
+  std::atomic<uint64_t> dropped_version = 0;
+};
+
+// Collects the first id of each record.
+class Subscriber {
+ public:
+  explicit Subscriber(
+      LogFollower& follower, uint64_t after_revision = 0,
+      const std::function<void()>& before_apply = [] {})
+      : subscription_(follower.Subscribe(
+            {.index = "items", .after_revision = after_revision, .apply = [=, this](auto records) {
+               before_apply();
+               const std::lock_guard lock(mutex_);
+               for (const pb::WriteRecord* record : records) ids_.push_back(record->ids(0));
+             }})) {}
+
+  const LogSubscription* operator->() const { return subscription_.get(); }
+
+  std::vector<uint64_t> WaitForIds(size_t count) {
+    std::vector<uint64_t> ids;
+    EXPECT_TRUE(WaitUntil([&] {
+      const std::lock_guard lock(mutex_);
+      ids = ids_;
+      return ids.size() >= count && subscription_->HasCaughtUp();
+    }));
+    return ids;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<uint64_t> ids_;
+  const std::unique_ptr<LogSubscription> subscription_;
+};
+
+class LogServiceTest : public ::testing::Test {
+ protected:
+  struct Controller {
+    explicit Controller(const Security& security)
+        : service(CreateLogService(leader, security)),
+          server(GrpcServer::Start({}, security, {service.get()}).value()) {}
+
+    LeaderScoped<LogLeader> leader;
+    std::unique_ptr<grpc::Service> service;
+    std::unique_ptr<GrpcServer> server;
+  };
+
+  void SetUp() override {
+    StartTerm(second_);
+    ASSERT_EQ(AppendId(1).value(), 1);
+  }
+  void TearDown() override { EndTerm(); }
+
+  void EndTerm() {
+    for (Controller* controller : {&first_, &second_}) {
+      if (const auto leader = controller->leader.Exchange(nullptr)) leader->Stop();
+    }
+  }
+
+  void StartTerm(Controller& controller) {
+    EndTerm();
+    ++catalog_->term;
+    controller.leader.Exchange(
+        leaders_.emplace_back(std::make_shared<LogLeader>(store_, catalog_)));
+  }
+
+  absl::StatusOr<uint64_t> Append(pb::AppendRequest call,
+                                  Duration timeout = std::chrono::minutes(2)) {
+    const auto result = std::make_shared<std::promise<absl::StatusOr<uint64_t>>>();
+    auto future = result->get_future();
+    client_->StartAppend(std::move(call), Clock::now() + timeout,
+                         [result](const auto& revision) { result->set_value(revision); });
+    return future.get();
+  }
+
+  absl::StatusOr<uint64_t> AppendId(uint64_t id) { return Append(CreateDeleteCall(id, id)); }
+
+  const std::shared_ptr<const Security> security_ = Security::Load({}).value();
+  MemoryStore store_;
+  const std::shared_ptr<FakeCatalog> catalog_ = std::make_shared<FakeCatalog>();
+  std::vector<std::shared_ptr<LogLeader>> leaders_;
+  Controller first_{*security_};
+  Controller second_{*security_};
+  const std::unique_ptr<LogClient> client_ =
+      LogClient::Create({first_.server->address(), second_.server->address()}, *security_).value();
+  PollingFollower follower_{store_, *client_};
+};
+
+TEST_F(LogServiceTest, DeliversConcurrentWritesOnceAndInOrderAcrossLeaders) {
+  constexpr size_t kCallCount = 2000;
+  Subscriber early_subscriber(follower_);
+  std::vector<uint64_t> ids_by_revision(kCallCount + 1, 1);
+  std::mutex term_mutex;
+  RunInParallel(kCallCount, 16, [&](size_t i) {
+    if (i % 400 == 399) {
+      const std::lock_guard lock(term_mutex);
+      StartTerm(i % 800 == 399 ? first_ : second_);
+    }
+    const auto brief_subscriber = i % 50 == 0 ? std::make_unique<Subscriber>(follower_) : nullptr;
+    absl::StatusOr<uint64_t> revision;
+    ASSERT_TRUE(
+        WaitUntil([&] { return !absl::IsUnavailable((revision = AppendId(i + 2)).status()); }));
+    ids_by_revision.at(revision.value() - 1) = i + 2;
+  });
+  EXPECT_EQ(early_subscriber.WaitForIds(kCallCount + 1), ids_by_revision);
+  EXPECT_EQ(Subscriber(follower_, 1000).WaitForIds(kCallCount - 999),
+            std::vector(ids_by_revision.begin() + 1000, ids_by_revision.end()));
+  EXPECT_EQ(follower_.ReadHeadRevision("items").value(), kCallCount + 1);
+}
+
+TEST_F(LogServiceTest, ALeaderProvesFreshnessWithoutTheStoreUntilItIsDeposed) {
+  Subscriber subscriber(follower_);
+  subscriber.WaitForIds(1);
+  // An idle log causes no requests once the leader has verified it.
+  uint64_t request_count = 0;
+  TimePoint request_time;
+  ASSERT_TRUE(WaitUntil([&] {
+    if (std::exchange(request_count, store_.request_count()) != store_.request_count()) {
+      request_time = Clock::now();
+    }
+    return Clock::now() - request_time > kMaxStaleness;
+  }));
+  EXPECT_OK(subscriber->CheckFreshness());
+
+  store_.set_available(false);
+  catalog_->is_leader = false;
+  std::this_thread::sleep_for(kMaxStaleness);
+  EXPECT_THAT(subscriber->CheckFreshness(), IsError(StatusCode::kUnavailable, "10 s behind"));
+
+  store_.set_available(true);
+  EXPECT_TRUE(WaitUntil([&] { return subscriber->CheckFreshness().ok(); }));
+  EXPECT_THAT(AppendId(2), IsError(StatusCode::kUnavailable, "deposed"));
+}
+
+TEST_F(LogServiceTest, RefusesNewWritesWhileAFollowerIsFull) {
+  follower_.SetWriteRefusal("items", "no memory");
+  uint64_t id = 1;
+  ASSERT_TRUE(WaitUntil([&] { return !AppendId(++id).ok(); }));
+  EXPECT_THAT(AppendId(id), IsError(StatusCode::kResourceExhausted, "no memory"));
+  EXPECT_EQ(AppendId(1).value(), 1);
+  follower_.SetWriteRefusal("items", "");
+  EXPECT_TRUE(WaitUntil([&] { return AppendId(id).value_or(0) == id; }));
+}
+
+TEST_F(LogServiceTest, DelaysWritesWhileAFollowerIsBehind) {
+  std::atomic<bool> is_blocked = false;
+  Subscriber subscriber(follower_, 0, [&] { EXPECT_TRUE(WaitUntil([&] { return !is_blocked; })); });
+  subscriber.WaitForIds(1);
+  // A refusal that takes effect shows that the follower is connected to the leader.
+  follower_.SetWriteRefusal("items", "no memory");
+  uint64_t id = 1;
+  ASSERT_TRUE(WaitUntil([&] { return !AppendId(++id).ok(); }));
+  follower_.SetWriteRefusal("items", "");
+  ASSERT_TRUE(WaitUntil([&] { return AppendId(id).ok(); }));
+  subscriber.WaitForIds(id);
+
+  is_blocked = true;
+  absl::Status status;
+  EXPECT_TRUE(WaitUntil([&] {
+    ++id;
+    status = Append(CreateDeleteCall(id, id, 10'000), std::chrono::milliseconds(500)).status();
+    return !status.ok();
+  }));
+  EXPECT_EQ(status.code(), StatusCode::kDeadlineExceeded);
+  is_blocked = false;
+  EXPECT_EQ(Append(CreateDeleteCall(id, id, 10'000)).value(), id);
+  EXPECT_EQ(subscriber.WaitForIds(id).back(), id);
+}
+
+TEST_F(LogServiceTest, ASubscriptionStopsAtAMissingSegmentUntilItReturns) {
+  ASSERT_OK(AppendId(2));
+  ASSERT_OK(AppendId(3));
+  const std::string key = store_.List("log/items/segments").value()[1].key;
+  const std::string bytes = store_.Read(key).value();
+  ASSERT_OK(store_.Delete(key));
+  Subscriber subscriber(follower_);
+  ASSERT_TRUE(WaitUntil([&] { return absl::IsDataLoss(subscriber->GetError()); }));
+  EXPECT_THAT(subscriber->CheckFreshness(), IsError(StatusCode::kUnavailable, key));
+  EXPECT_FALSE(subscriber->HasCaughtUp());
+  ASSERT_OK(store_.WriteIfAbsent(key, bytes));
+  EXPECT_THAT(subscriber.WaitForIds(3), ElementsAre(1, 2, 3));
+}
+
+TEST_F(LogServiceTest, ADroppedIndexPassesNoWriteToItsSuccessor) {
+  catalog_->dropped_version = 1;
+  EXPECT_THAT(AppendId(2), IsError(StatusCode::kNotFound, "does not exist"));
+  ASSERT_OK(leaders_.back()->DiscardRecordsIfDropped("items"));
+  catalog_->reserved_version = 2;
+  EXPECT_THAT(AppendId(2), IsError(StatusCode::kNotFound, "was dropped"));
+  pb::AppendRequest call = CreateDeleteCall(1, 9);
+  call.set_version(2);
+  EXPECT_EQ(Append(call).value(), 3);
+  ASSERT_OK(leaders_.back()->DiscardRecordsIfDropped("items"));
+  EXPECT_THAT(Subscriber(follower_, 2).WaitForIds(1), ElementsAre(9));
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,386 @@
+#include "writelog/polling_follower.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "util/parallel.h"
+#include "util/random_id.h"
+#include "writelog/freshness_tracker.h"
+#include "writelog/log_cursor.h"
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(250);
+constexpr Duration kPollRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kReadRetryDelay = std::chrono::milliseconds(500);
+// The store is read once the leader's last observation is this old. It is normally under 1.5 s.
+constexpr Duration kMaxObservationAge = std::chrono::seconds(3);
+// Writes are delayed while the received ones would take longer than this to apply.
+constexpr double kMaxBacklogSeconds = 0.2;
+constexpr size_t kMaxReceivedBytes = size_t{128} << 20;
+constexpr uint64_t kMaxAppliedRowCount = 10'000;
+constexpr size_t kStoreThreadCount = 16;
+
+uint64_t CountRows(const Segment& segment) {
+  uint64_t row_count = 0;
+  for (const pb::WriteRecord& record : segment.message.records()) row_count += record.ids_size();
+  return row_count;
+}
+
+}  // namespace
+
+struct PollingFollower::Subscription : std::enable_shared_from_this<Subscription> {
+  Subscription(Log& log, SubscriptionOptions options) : log(log), options(std::move(options)) {}
+
+  Log& log;
+  // Held during the two callbacks, which the handle's destructor clears.
+  std::mutex apply_mutex;
+  std::mutex notification_mutex;
+  SubscriptionOptions options;
+  // Used only by the running delivery.
+  LogCursor cursor{options.after_revision};
+
+  // These require PollingFollower::mutex_ for a change.
+  FreshnessTracker freshness{options.current_time};
+  std::atomic<bool> has_caught_up = false;
+  uint64_t applied_revision = options.after_revision;
+  bool is_delivering = false;
+  absl::Status error;
+  TimePoint retry_time;
+  // A moving average over about kMaxAppliedRowCount rows.
+  double seconds_per_row = kMaxBacklogSeconds / kMaxAppliedRowCount;
+};
+
+class PollingFollower::SubscriptionHandle final : public LogSubscription {
+ public:
+  SubscriptionHandle(PollingFollower& follower, std::shared_ptr<Subscription> subscription)
+      : follower_(follower), subscription_(std::move(subscription)) {}
+
+  ~SubscriptionHandle() override {
+    {
+      const std::lock_guard lock(follower_.mutex_);
+      std::erase(subscription_->log.subscriptions, subscription_);
+      follower_.UpdateLog(subscription_->log);
+    }
+    const std::scoped_lock lock(subscription_->apply_mutex, subscription_->notification_mutex);
+    subscription_->options = {};
+  }
+
+  absl::Status CheckFreshness() const override {
+    if (subscription_->freshness.IsFreshSince(GetLeaseTime() - kMaxStaleness)) {
+      return absl::OkStatus();
+    }
+    const absl::Status error = GetError();
+    return absl::UnavailableError(absl::StrCat(
+        "this node may be over 10 s behind the writes of index ", subscription_->log.stored.index(),
+        ": ",
+        error.ok() ? "it is catching up, or reaches neither a controller nor the object store"
+                   : error.message()));
+  }
+
+  bool HasCaughtUp() const override { return subscription_->has_caught_up; }
+
+  uint64_t GetHeadRevision() const override {
+    const std::lock_guard lock(follower_.mutex_);
+    return subscription_->log.head_revision;
+  }
+
+  absl::Status GetError() const override {
+    const std::lock_guard lock(follower_.mutex_);
+    return subscription_->error.ok() ? subscription_->log.head_error : subscription_->error;
+  }
+
+ private:
+  PollingFollower& follower_;
+  const std::shared_ptr<Subscription> subscription_;
+};
+
+auto PollingFollower::Log::FindSegment(uint64_t revision) const
+    -> std::map<uint64_t, ReceivedSegment>::const_iterator {
+  const auto entry = segments.upper_bound(revision);
+  const bool is_found =
+      entry != segments.end() && entry->second.segment->message.previous_revision() <= revision;
+  return is_found ? entry : segments.end();
+}
+
+PollingFollower::PollingFollower(ObjectStore& store, LogClient& client)
+    : store_(store),
+      client_(client),
+      apply_pool_(std::max<size_t>(GetAvailableCpuCount(), 4)),
+      store_pool_(kStoreThreadCount),
+      maintenance_thread_(kMaintenanceInterval, [this] { MaintainLogs(); }),
+      poll_thread_([this](const std::stop_token& stop_token) { PollUntilStopped(stop_token); }) {}
+
+PollingFollower::~PollingFollower() {
+  poll_thread_.request_stop();
+  const std::lock_guard lock(mutex_);
+  poll_cancellation_.request_stop();
+}
+
+PollingFollower::Log& PollingFollower::GetLog(const std::string& index) {
+  if (logs_.empty()) log_added_.NotifyAll();
+  return logs_.try_emplace(index, store_, index).first->second;
+}
+
+std::unique_ptr<LogSubscription> PollingFollower::Subscribe(SubscriptionOptions options) {
+  const std::lock_guard lock(mutex_);
+  Log& log = GetLog(options.index);
+  log.head_revision = std::max(log.head_revision, options.after_revision);
+  const auto subscription = std::make_shared<Subscription>(log, std::move(options));
+  log.subscriptions.push_back(subscription);
+  ObserveHead(log, log.head_revision, log.observation_time);
+  StartHeadReadIfStale(log);
+  return std::make_unique<SubscriptionHandle>(*this, subscription);
+}
+
+void PollingFollower::SetWriteRefusal(const std::string& index, std::string reason) {
+  const std::lock_guard lock(mutex_);
+  if (reason.empty() && !logs_.contains(index)) return;
+  Log& log = GetLog(index);
+  if (log.refusal.empty() != reason.empty()) poll_cancellation_.request_stop();
+  log.refusal = std::move(reason);
+  changed_logs_.insert(&log);
+}
+
+absl::StatusOr<uint64_t> PollingFollower::ReadHeadRevision(const std::string& index) {
+  const LeaseTime start_time = GetLeaseTime();
+  std::unique_lock lock(mutex_);
+  Log& log = GetLog(index);
+  lock.unlock();
+  const absl::StatusOr<LogHead> head = log.stored.ReadHead();
+  lock.lock();
+  SetHeadError(log, head.status());
+  if (!head.ok()) return head.status();
+  ObserveHead(log, head->end.revision, start_time);
+  return log.head_revision;
+}
+
+void PollingFollower::SetHeadError(Log& log, const absl::Status& error) {
+  if (std::exchange(log.head_error, error).code() == error.code()) return;
+  for (const auto& subscription : log.subscriptions) NotifyStateChange(subscription);
+}
+
+void PollingFollower::StartHeadReadIfStale(Log& log) {
+  if (log.observation_time >= GetLeaseTime() - kMaxObservationAge) {
+    return SetHeadError(log, absl::OkStatus());
+  }
+  if (log.subscriptions.empty() || std::exchange(log.is_reading_head, true)) return;
+  store_pool_.PostTask([this, &log] {
+    ReadHeadRevision(log.stored.index()).IgnoreError();
+    const std::lock_guard lock(mutex_);
+    log.is_reading_head = false;
+  });
+}
+
+void PollingFollower::ObserveHead(Log& log, uint64_t head_revision, LeaseTime time) {
+  log.head_revision = std::max(log.head_revision, head_revision);
+  log.observation_time = std::max(log.observation_time, time);
+  if (time != LeaseTime::min()) {
+    for (const auto& subscription : log.subscriptions) {
+      subscription->freshness.AddObservation(log.head_revision, time);
+    }
+  }
+  UpdateLog(log);
+}
+
+void PollingFollower::MaintainLogs() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [index, log] : logs_) {
+    ObserveHead(log, log.leader_revision, log.is_verified ? leader_time_ : LeaseTime::min());
+    StartHeadReadIfStale(log);
+  }
+}
+
+void PollingFollower::UpdateLog(Log& log) {
+  const LeaseTime now = GetLeaseTime();
+  uint64_t min_applied_revision = UINT64_MAX;
+  bool is_behind = false;
+  for (const std::shared_ptr<Subscription>& subscription : log.subscriptions) {
+    const uint64_t revision = subscription->applied_revision;
+    min_applied_revision = std::min(min_applied_revision, revision);
+    subscription->freshness.SetAppliedRevision(revision);
+    const bool is_fresh = subscription->freshness.IsFreshSince(now - kMaxStaleness);
+    // Under continuous writes, no subscription is ever exactly at the head.
+    const bool is_near_head = revision >= log.head_revision ||
+                              subscription->freshness.IsFreshSince(now - kMaxObservationAge / 2);
+    if (is_fresh && is_near_head && !subscription->has_caught_up.exchange(true)) {
+      NotifyStateChange(subscription);
+    }
+    // One that answers no queries does not delay the writes.
+    if (const auto next = log.FindSegment(revision); is_fresh && next != log.segments.end()) {
+      const auto row_count = static_cast<double>(log.received_row_count - next->second.first_row);
+      is_behind |= row_count * subscription->seconds_per_row > kMaxBacklogSeconds;
+    }
+    StartDelivery(subscription);
+  }
+  while (!log.segments.empty() && (log.segments.begin()->first <= min_applied_revision ||
+                                   log.segment_bytes > kMaxReceivedBytes)) {
+    log.segment_bytes -= log.segments.begin()->second.byte_count;
+    log.segments.erase(log.segments.begin());
+  }
+  if (std::exchange(log.is_behind, is_behind) != is_behind) poll_cancellation_.request_stop();
+  if (is_behind || log.head_revision > log.leader_revision) changed_logs_.insert(&log);
+}
+
+void PollingFollower::NotifyStateChange(const std::shared_ptr<Subscription>& subscription) {
+  apply_pool_.PostTask([subscription] {
+    const std::lock_guard lock(subscription->notification_mutex);
+    if (subscription->options.on_state_change) subscription->options.on_state_change();
+  });
+}
+
+void PollingFollower::StartDelivery(const std::shared_ptr<Subscription>& subscription) {
+  const Log& log = subscription->log;
+  if (subscription->is_delivering || subscription->applied_revision >= log.head_revision ||
+      absl::IsAborted(subscription->error)) {
+    return;
+  }
+  std::vector<std::shared_ptr<const Segment>> segments;
+  const auto first = log.FindSegment(subscription->applied_revision);
+  for (auto entry = first; entry != log.segments.end() &&
+                           entry->second.first_row - first->second.first_row < kMaxAppliedRowCount;
+       entry = log.FindSegment(entry->first)) {
+    segments.push_back(entry->second.segment);
+  }
+  if (!segments.empty()) {
+    apply_pool_.PostTask([this, subscription, segments = std::move(segments)] {
+      ApplySegments(*subscription, segments, absl::OkStatus());
+    });
+  } else if (Clock::now() >= subscription->retry_time) {
+    store_pool_.PostTask(
+        [this, subscription, head = log.head_revision] { ReadAndApply(*subscription, head); });
+  } else {
+    return;
+  }
+  subscription->is_delivering = true;
+}
+
+void PollingFollower::ReadAndApply(Subscription& subscription, uint64_t head_revision) {
+  absl::StatusOr<std::vector<Segment>> result =
+      subscription.cursor.ReadNextSegments(subscription.log.stored, head_revision);
+  if (!result.ok()) return ApplySegments(subscription, {}, result.status());
+  std::vector<std::shared_ptr<const Segment>> segments;
+  segments.reserve(result->size());
+  for (Segment& segment : *result)
+    segments.push_back(std::make_shared<Segment>(std::move(segment)));
+  ApplySegments(subscription, segments, absl::OkStatus());
+}
+
+void PollingFollower::ApplySegments(Subscription& subscription,
+                                    std::span<const std::shared_ptr<const Segment>> segments,
+                                    absl::Status status) {
+  std::vector<const pb::WriteRecord*> records;
+  double row_count = 0;
+  for (const std::shared_ptr<const Segment>& segment : segments) {
+    const auto new_records = subscription.cursor.Advance(*segment);
+    status = new_records.status();
+    if (!status.ok()) break;
+    records.insert(records.end(), new_records->begin(), new_records->end());
+    row_count += static_cast<double>(CountRows(*segment));
+  }
+  const TimePoint start_time = Clock::now();
+  if (const std::lock_guard lock(subscription.apply_mutex);
+      subscription.options.apply && !records.empty()) {
+    subscription.options.apply(records);
+  }
+  const double seconds = ToSeconds(Clock::now() - start_time);
+
+  const std::lock_guard lock(mutex_);
+  subscription.seconds_per_row = (subscription.seconds_per_row * kMaxAppliedRowCount + seconds) /
+                                 (kMaxAppliedRowCount + row_count);
+  subscription.applied_revision = subscription.cursor.revision();
+  subscription.is_delivering = false;
+  if (!status.ok()) subscription.retry_time = Clock::now() + kReadRetryDelay;
+  if (std::exchange(subscription.error, status).code() != status.code()) {
+    if (!status.ok()) {
+      spdlog::warn("cannot follow the write log of index {}: {}", subscription.log.stored.index(),
+                   status.message());
+    }
+    NotifyStateChange(subscription.shared_from_this());
+  }
+  UpdateLog(subscription.log);
+}
+
+void PollingFollower::AddReports(bool may_have_new_leader, pb::PollLogsRequest& request) {
+  request.clear_reports();
+  if (may_have_new_leader) {
+    for (auto& [index, log] : logs_) changed_logs_.insert(&log);
+  }
+  std::erase_if(changed_logs_, [&](const Log* log) {
+    pb::LogReport report;
+    if (may_have_new_leader || log->head_revision > log->leader_revision) {
+      report.set_known_revision(log->head_revision);
+    }
+    report.set_refusal(log->refusal);
+    report.set_is_behind(log->is_behind);
+    if (report.ByteSizeLong() == 0) return true;
+    (*request.mutable_reports())[log->stored.index()] = std::move(report);
+    return false;
+  });
+}
+
+void PollingFollower::AcceptResponse(const pb::PollLogsResponse& response, bool is_new_leader) {
+  std::unique_lock lock(mutex_);
+  if (is_new_leader) {
+    leader_time_ = LeaseTime::min();
+    for (auto& [index, log] : logs_) {
+      log.leader_revision = 0;
+      log.is_verified = false;
+    }
+  }
+  for (const pb::LogUpdate& update : response.updates()) {
+    lock.unlock();
+    // Without a valid segment, the subscriptions read the store.
+    absl::StatusOr<Segment> segment = DecodeSegment(update.segment());
+    lock.lock();
+    Log& log = GetLog(update.index());
+    log.leader_revision = update.head_revision();
+    log.is_verified = update.is_verified();
+    log.head_revision = std::max(log.head_revision, update.head_revision());
+    if (segment.ok() && !log.segments.contains(segment->end.revision)) {
+      ReceivedSegment& received = log.segments[segment->end.revision];
+      received = {std::make_shared<Segment>(*std::move(segment)), update.segment().size(),
+                  log.received_row_count};
+      log.segment_bytes += received.byte_count;
+      log.received_row_count += CountRows(*received.segment);
+    }
+    UpdateLog(log);
+  }
+}
+
+void PollingFollower::PollUntilStopped(const std::stop_token& stop_token) {
+  pb::PollLogsRequest request;
+  request.set_follower_id(GenerateRandomId());
+  bool has_poll_failed = true;
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    if (logs_.empty()) {
+      log_added_.WaitUntil(lock, stop_token, Clock::now() + std::chrono::hours(1),
+                           [this] { return !logs_.empty(); });
+      continue;
+    }
+    AddReports(has_poll_failed, request);
+    poll_cancellation_ = std::stop_source();
+    const std::stop_token cancellation = poll_cancellation_.get_token();
+    lock.unlock();
+
+    const LeaseTime send_time = GetLeaseTime();
+    const absl::StatusOr<pb::PollLogsResponse> response = client_.PollLogs(request, cancellation);
+    has_poll_failed = !response.ok() && !cancellation.stop_requested();
+    if (has_poll_failed) SleepUnlessStopped(kPollRetryDelay, stop_token);
+    if (response.ok()) {
+      AcceptResponse(*response, response->cursor().feed_id() != request.cursor().feed_id());
+      *request.mutable_cursor() = response->cursor();
+    }
+    lock.lock();
+    if (response.ok() && response->has_age_us()) {
+      leader_time_ = send_time - std::chrono::microseconds(response->age_us());
+    }
+  }
+}
+
+}  // namespace flashvec

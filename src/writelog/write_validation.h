@@ -1,0 +1,16 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "flashvec/internal/log_service.pb.h"
+#include "flashvec/internal/manifest.pb.h"
+#include "flashvec/v1/write_service.pb.h"
+
+namespace flashvec {
+
+// Converts a call of v1.WriteService that has reached the version of `manifest`. Returns
+// INVALID_ARGUMENT, naming the row and the field, for anything that a build would refuse.
+absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::WriteRequest request,
+                                                      const pb::VersionManifest& manifest);
+
+}  // namespace flashvec
