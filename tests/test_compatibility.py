@@ -1,4 +1,4 @@
-"""The data that earlier releases stored opens and gives the same answers.
+"""The data that earlier releases stored opens with all its rows, and keeps its recall.
 
 The archives in data/ are frozen. Release 0.1.0 wrote cluster-0.1.0.tar.xz, in format 1, commit
 fabf74b cluster-format-2.tar.xz, release 0.3.0 cluster-format-3.tar.xz, and the commit that added it
@@ -16,20 +16,27 @@ overlap, one holds a part of a partition, and the answers depend on the home pen
 skipped shares. In format 3 `items` has attributes, and filtered_answers.json the ids by filter.
 In format 4 both have a denylist, behind which queries read raw and residual precise lists.
 
-filtered-answers-0.3.0.jsonl has further answers of release 0.3.0 from its `items`, each with a
-recall of at least 0.95.
+filtered-answers-0.3.0.jsonl has further answers of release 0.3.0 from its `items`.
+
+A later release may return other ids. The recorded answers supply the requests, and must pass the
+same comparison with exact search, which shows that it has the right rows.
 """
 
 import base64
+import io
 import json
+import operator
 import re
 import shutil
 import tarfile
 
+import numpy as np
 import pytest
 
-from harness import generate_dataset, read_matrix, wait_until
+from build_faults.messages import parse_message
+from harness import generate_dataset, read_matrix, search_exactly, wait_until
 from harness.command import REPOSITORY
+from harness.recall import assert_promise_holds
 
 DATA_DIRECTORY = REPOSITORY / "tests" / "data"
 NODE_NAMES = ("node0", "node1", "node2")
@@ -38,6 +45,16 @@ ARCHIVE_NAMES = (
     *(f"cluster-format-{number}.tar.xz" for number in (2, 3, 4)),
 )
 VERSIONS = [("items", 1), ("tagged", 1), ("tagged", 2)]
+METRICS = dict(zip(VERSIONS, ("ip", "cosine", "l2"), strict=True))
+DIMENSION = 16
+OPERATORS = {
+    "$eq": operator.eq,
+    "$ne": operator.ne,
+    "$lt": operator.lt,
+    "$gte": operator.ge,
+    "$in": lambda value, operands: value in operands,
+    "$nin": lambda value, operands: value not in operands,
+}
 
 
 @pytest.fixture(scope="module", params=ARCHIVE_NAMES)
@@ -84,23 +101,100 @@ def list_builds(cluster):
     return [(build["index"], build["version"]) for build in builds]
 
 
+def read_attribute(stream):
+    key = stream.read(stream.read(1)[0])
+    if key.startswith(b"s"):
+        return key[1:].decode()
+    return int.from_bytes(key[1:]) - (2**63 if key.startswith(b"i") else 0) if key else None
+
+
+def read_stored_rows(store, manifest):
+    """Returns the vectors and the attributes in the order of the ids; see docs/format.md."""
+    reference = manifest.stored_rows.snapshot
+    data = (store / reference.key).read_bytes()[reference.offset :][: reference.size]
+    rows = {}
+    for file in parse_message("flashvec.pb.Snapshot", data).files:
+        stream = io.BytesIO((store / file.file.uri).read_bytes())
+        for segment in file.ranges:
+            stream.seek(segment.byte_offset)
+            for _ in range(segment.row_count):
+                for _varint in ("partition", "size"):
+                    while stream.read(1)[0] >= 128:
+                        pass
+                row_id = int.from_bytes(stream.read(8), "little")
+                vector = np.frombuffer(stream.read(4 * DIMENSION), np.float32)
+                columns = manifest.codec.attributes
+                rows[row_id] = vector, {column.name: read_attribute(stream) for column in columns}
+    return zip(*(rows[row_id] for row_id in range(manifest.vector_count)), strict=True)
+
+
+def matches_filter(attributes, conditions):
+    return all(
+        attributes[name] is not None and OPERATORS[key](attributes[name], operand)
+        for name, value in conditions.items()
+        for key, operand in (value if isinstance(value, dict) else {"$eq": value}).items()
+    )
+
+
+class ExactIndex:
+    """Exact search of one version of an archive."""
+
+    def __init__(self, release_directory, index, version):
+        store = release_directory / "store"
+        (path,) = store.glob(f"builds/{index}/{version}-*/plan/manifest-*")
+        manifest = parse_message("flashvec.pb.VersionManifest", path.read_bytes())
+        row_count = manifest.vector_count
+        if manifest.HasField("stored_rows"):
+            vectors, self.attributes = read_stored_rows(store, manifest)
+        else:
+            dataset = generate_dataset(release_directory / "rows", row_count, dimension=DIMENSION)
+            vectors, self.attributes = dataset.base, [{}] * row_count
+        self.queries = read_matrix(release_directory / "queries.fbin")
+        self.rankings, _ = search_exactly(vectors, self.queries, row_count, METRICS[index, version])
+        self.is_denied = np.zeros(row_count, bool)
+        for path in store.glob(f"catalog/denylists/{index}/*"):
+            self.is_denied[np.fromfile(path, np.uint64)] = True
+
+    def compute_recall(self, query_index, conditions, k, ids):
+        eligible_ids = [
+            row_id
+            for row_id in self.rankings[query_index].tolist()
+            if not self.is_denied[row_id] and matches_filter(self.attributes[row_id], conditions)
+        ]
+        assert len(set(ids) & set(eligible_ids)) == len(ids) == k
+        return np.isin(ids, eligible_ids[:k]).mean()
+
+
+def check_recall(cluster, exact_index, index, version, recorded_answers):
+    """Repeats the requests of `recorded_answers`: tuples of a query index, a filter and the ids."""
+    client, recalls = cluster.connect(), []
+    for query_index, conditions, recorded_ids in recorded_answers:
+        query, k = exact_index.queries[query_index], len(recorded_ids)
+        result = client.search(index, query, k, filter=conditions or None, timeout=60)
+        assert result.version == version
+        answers = (recorded_ids, result.ids.tolist())
+        recalls.append(
+            [exact_index.compute_recall(query_index, conditions, k, ids) for ids in answers]
+        )
+    for answer_recalls in np.transpose(recalls):
+        assert_promise_holds(answer_recalls, k)
+
+
 def check_answers(cluster, release_directory, index, version):
     answers = json.loads((release_directory / "answers.json").read_text())
-    for k, expected_ids in answers[index][str(version)].items():
-        rows = cluster.search(index, release_directory / "queries.fbin", k)
-        assert {row["version"] for row in rows} == {version}
-        assert [row["ids"] for row in rows] == expected_ids
+    cases = [({}, rows) for rows in answers[index][str(version)].values()]
+    if index == "items" and (path := release_directory / "filtered_answers.json").exists():
+        cases += [(json.loads(text), rows) for text, rows in json.loads(path.read_text()).items()]
+    exact_index = ExactIndex(release_directory, index, version)
+    for conditions, rows in cases:
+        recorded_answers = [(query_index, conditions, ids) for query_index, ids in enumerate(rows)]
+        check_recall(cluster, exact_index, index, version, recorded_answers)
 
 
 def check_all_versions(cluster, release_directory):
     for index, version in VERSIONS:
         cluster.run("verify", index, version)
     check_answers(cluster, release_directory, "items", 1)
-    for path in release_directory.glob("filtered_answers.json"):
-        for conditions, expected_ids in json.loads(path.read_text()).items():
-            k = len(expected_ids[0])
-            rows = cluster.search("items", release_directory / "queries.fbin", k, filter=conditions)
-            assert [row["ids"] for row in rows] == expected_ids
     check_answers(cluster, release_directory, "tagged", 2)
     cluster.run("rollback", "tagged")
     check_answers(cluster, release_directory, "tagged", 1)
@@ -137,43 +231,12 @@ def test_etcd_records_and_drives_are_reused(cluster, release_directory):
 
 
 @pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
-def test_correct_answers_keep_their_ids_if_the_query_reads_more(cluster, release_directory):
+def test_fragmented_filters_keep_their_recall(cluster, release_directory):
     cluster.start()
     cluster.run("publish", "items", 1)
-    client, queries = cluster.connect(), read_matrix(release_directory / "queries.fbin")
-    for line in (DATA_DIRECTORY / "filtered-answers-0.3.0.jsonl").read_text().splitlines():
-        answer = json.loads(line)
-        query, k = queries[answer["query_index"]], len(answer["ids"])
-        result = client.search("items", query, k, filter=answer["filter"], timeout=60)
-        assert result.ids.tolist() == answer["ids"]
-
-
-@pytest.mark.xfail(reason="further scans only estimate the recall of an answer", strict=True)
-@pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
-def test_an_answer_exactly_at_the_target_keeps_its_ids(cluster, release_directory):
-    cluster.start()
-    cluster.run("publish", "items", 1)
-    query = read_matrix(release_directory / "queries.fbin")[4]
-    conditions = {"price": {"$nin": [7, 38, 57]}}
-    result = cluster.connect().search("items", query, 10, filter=conditions, timeout=60)
-    # The answer of release 0.3.0, with a recall of 0.9.
-    assert result.ids.tolist() == [4197, 4145, 4130, 882, 2093, 3735, 3738, 3226, 3875, 938]
-
-
-@pytest.mark.xfail(
-    reason="only an upgraded node corrects an answer below the target",
-    raises=AssertionError,
-    strict=True,
-)
-@pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
-def test_an_answer_below_the_target_equals_that_of_an_earlier_node(cluster, release_directory):
-    cluster.start()
-    cluster.run("publish", "items", 1)
-    query = read_matrix(release_directory / "queries.fbin")[28]
-    conditions = {"price": {"$nin": [7, 38, 57]}}
-    result = cluster.connect().search("items", query, 10, filter=conditions, timeout=60)
-    # The answer of an entry node that still runs release 0.3.0.
-    assert result.ids.tolist() == [4718, 4715, 2921, 1777, 137, 65, 4579, 3428, 3824, 3484]
+    lines = (DATA_DIRECTORY / "filtered-answers-0.3.0.jsonl").read_text().splitlines()
+    answers = [(row["query_index"], row["filter"], row["ids"]) for row in map(json.loads, lines)]
+    check_recall(cluster, ExactIndex(release_directory, "items", 1), "items", 1, answers)
 
 
 def test_configuration_keys_are_accepted(start_cluster):

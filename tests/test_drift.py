@@ -1,5 +1,6 @@
 """The live query sample, and the correction of drift with no operator action."""
 
+import contextlib
 import itertools
 import time
 
@@ -23,7 +24,12 @@ def send_until_version_changes(client, queries, k, version):
     batches = itertools.cycle(np.array_split(queries, 50))
 
     def has_version_changed():
-        return client.search_batch("items", next(batches), k=k, timeout=60)[0].version > version
+        versions = [version]
+        for query in next(batches):
+            # The audit also gets the answers that are refused for their recall.
+            with contextlib.suppress(flashvec.FailedPreconditionError):
+                versions.append(client.search("items", query, k=k, timeout=60).version)
+        return max(versions) > version
 
     wait_until(has_version_changed, timeout=300)
 
@@ -135,7 +141,7 @@ def test_long_audit_of_another_index_does_not_delay_a_correction(start_cluster, 
     client = cluster.connect()
     # A correction needs 300 distinct queries.
     client.search_batch("items", -queries[:400], k=10, timeout=60)
-    client.search_batch("items", queries[:100], k=10, timeout=60)
+    client.search_batch("items", queries[:100], k=10, timeout=60, allow_below_target=True)
     wait_until(lambda: "misses its recall target" in cluster.read_log("controller0"))
     cluster.pause("worker0")
     client.search("other", queries[0], k=10, timeout=60)
@@ -170,7 +176,8 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     admin.deny_ids("items", denied_ids)
     eligible_base = base.copy()
     eligible_base[denied_ids] = 0
-    assert measure_recalls(client, eligible_base, queries[:100], 10)[0].mean() < TARGET - 0.02
+    recalls, _ = measure_recalls(client, eligible_base, queries[:100], 10, allow_below_target=True)
+    assert recalls.mean() < TARGET - 0.02
 
     send_until_version_changes(client, traffic, 10, 1)
     assert_promise_holds(measure_recalls(client, eligible_base, queries, 10)[0], 10)
@@ -193,7 +200,8 @@ def build_with_missed_k_below_range(cluster, directory, **options):
     )
     client = cluster.connect()
     queries, traffic = np.split(generate_mix(random, 0, 5400), [400])
-    assert measure_recalls(client, base, queries, 10)[0].mean() < TARGET - 0.02
+    recalls, _ = measure_recalls(client, base, queries, 10, allow_below_target=True)
+    assert recalls.mean() < TARGET - 0.02
     return base, queries, traffic
 
 
@@ -234,7 +242,7 @@ def test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused(
 
     def has_version_changed():
         usual_batch, missed_batch = next(batches)
-        client.search_batch("items", missed_batch, k=10, timeout=60)
+        client.search_batch("items", missed_batch, k=10, timeout=60, allow_below_target=True)
         return client.search_batch("items", usual_batch, k=300, timeout=60)[0].version > 1
 
     try:

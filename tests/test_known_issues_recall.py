@@ -7,28 +7,16 @@ import numpy as np
 import pytest
 
 import flashvec
-from harness import generate_dataset, search_exactly, wait_until
+from harness import generate_dataset, wait_until
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
-from test_displaced_results import generate_clustered_vectors
 from test_drift import (
     FREQUENT_AUDITS,
     NO_AUDITS,
     build_and_delete_input,
-    build_with_distant_queries,
     find_missed_topic,
     generate_mix,
     generate_region,
 )
-from test_filter_calibration import measure_range_recalls
-from test_filter_recall import write_input
-from test_precise_list_space import OPTIONS
-
-
-@pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
-def test_queries_far_from_all_rows_reach_the_target_without_precise_lists(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
-    base, queries = build_with_distant_queries(cluster, tmp_path, 10, copies=8)
-    assert_promise_holds(measure_recalls(cluster.connect(), base, queries[:200], 10)[0], 10)
 
 
 @pytest.mark.xfail(reason="no version has a sample of that model's space", strict=True)
@@ -51,39 +39,6 @@ def test_narrow_topic_like_the_sample_reaches_the_target_before_any_audit(start_
     client = cluster.connect()
     topic = find_missed_topic(client, base, 100, random)
     assert_promise_holds(measure_recalls(client, base, topic[:200], 100)[0], 100)
-
-
-@pytest.mark.xfail(reason="precise lists of 12 bits cannot rank these rows", strict=False)
-def test_filter_that_removes_1000_times_k_nearest_rows_keeps_the_promise(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, settings=NO_AUDITS)
-    generator = np.random.default_rng(6)
-    vectors = np.float32(generator.normal(size=(13_000, 64)))
-    base, log = np.split(vectors / np.linalg.norm(vectors, axis=1, keepdims=True), [12_000])
-    prices = np.arange(len(base)) % 99
-    prices[search_exactly(base, base[:1], 1000, "ip")[0]] = 99
-    path, options = write_input(tmp_path, base, log, price=prices)
-    cluster.build("items", path, "cosine", **options, **OPTIONS)
-    queries = np.float32(generator.normal(base[0], 0.0003, (200, 64)))
-    recalls = measure_range_recalls(cluster.connect(), base, queries, 1, "price", prices, 0, 99)
-    assert_promise_holds(recalls, 1)
-
-
-@pytest.mark.xfail(reason="no calibration measures a single query and filter pair", strict=False)
-def test_frequent_queries_reach_the_target_under_every_filter(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, settings=NO_AUDITS)
-    generator = np.random.default_rng(1)
-    vectors = generate_clustered_vectors(generator, 21_512, 48, 10, 0.5, 0.4)
-    base, log, queries = np.split(vectors, [20_000, 21_500])
-    log = np.concatenate([log, np.repeat(queries, 80, axis=0)])
-    prices = generator.integers(100, size=len(base))
-    path, options = write_input(tmp_path, base, log, price=prices)
-    cluster.build("items", path, "ip", k_range="10:100", max_excluded_ids=0, **options)
-    client = cluster.connect()
-    recalls = [
-        measure_range_recalls(client, base, queries, 10, "price", prices, low, low + 50)
-        for low in range(50)
-    ]
-    assert np.min(recalls) >= TARGET - 0.011
 
 
 @pytest.mark.xfail(
@@ -111,7 +66,7 @@ def test_correction_keeps_answering_a_k_whose_requests_reach_the_target(start_cl
         usual_batch, hard_batch = next(batches)
         # The refusal of k = 1 is correct.
         with contextlib.suppress(flashvec.InvalidArgumentError):
-            client.search_batch("items", hard_batch, k=1, timeout=60)
+            client.search_batch("items", hard_batch, k=1, timeout=60, allow_below_target=True)
         client.search_batch("items", usual_batch[::46], k=5, timeout=60)
         return client.search_batch("items", usual_batch, k=300, timeout=60)[0].version > 1
 

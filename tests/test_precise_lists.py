@@ -84,7 +84,7 @@ def test_a_rebuild_restores_recall_when_the_precise_lists_are_too_coarse(start_c
     key = cluster.get_versions_by_state("items")["serving"]["summary"]["manifest_key"]
     data = (get_store_directory(cluster) / key).read_bytes()
     assert parse_message("flashvec.pb.VersionManifest", data).codec.precise_list_code_words > 0
-    assert measure_recalls(client, base, queries, K)[0].mean() < 0.88
+    assert measure_recalls(client, base, queries, K, allow_below_target=True)[0].mean() < 0.88
     send_until_version_changes(client, traffic, K, 1)
     assert_promise_holds(measure_recalls(client, base, queries, K)[0], K)
 

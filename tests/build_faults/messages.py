@@ -11,6 +11,7 @@ PROTO_FILES = [
     "etcd/etcd.proto",
     "flashvec/internal/build_record.proto",
     "flashvec/internal/catalog.proto",
+    "flashvec/internal/snapshot.proto",
     "flashvec/internal/worker_service.proto",
 ]
 

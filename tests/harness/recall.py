@@ -7,10 +7,10 @@ from harness.datasets import search_exactly
 TARGET = 0.9
 
 
-def measure_recalls(client, base, queries, k, first_id=0):
+def measure_recalls(client, base, queries, k, first_id=0, **options):
     """Returns the recall of each query under the inner product, and the versions that answered."""
     exact_rows, _ = search_exactly(base, queries, k, "ip")
-    results = client.search_batch("items", queries, k=k, timeout=60)
+    results = client.search_batch("items", queries, k=k, timeout=60, **options)
     recalls = [
         np.isin(result.ids, rows + first_id).mean()
         for result, rows in zip(results, exact_rows, strict=True)

@@ -281,8 +281,7 @@ std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
 
 void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
                             std::span<const GroupBlock* const> blocks,
-                            std::vector<ScoredList>& lists, std::vector<float>& shares,
-                            bool corrects_match_rates) {
+                            std::vector<ScoredList>& lists, std::vector<float>& shares) {
   const SummaryLayout layout(codec.ToProto().attributes());
   std::vector<SummaryCondition> conditions;
   for (const ColumnFilter& column : filter.columns()) {
@@ -323,7 +322,7 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     const auto [trial_count, match_count] = list_groups[i]->samples;
     match_rates[i] = (match_count + kPriorMatchCount) / (trial_count + prior_trial_count);
   }
-  if (corrects_match_rates) CorrectMatchRatesByRank(list_samples, match_rates);
+  if (filter.IsFragmented()) CorrectMatchRatesByRank(list_samples, match_rates);
   for (size_t i = 0; i < shares.size(); ++i) shares[i] *= match_rates[i];
 }
 

@@ -22,11 +22,9 @@ std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
 
 // Replaces `shares` with the expected eligible entries of each of `lists`, which are in `blocks`,
 // as a share of the list capacity. A share is 0 only if the list certainly has none. Such a list is
-// removed if it is a value list, as nearly all are. `corrects_match_rates` improves the shares of a
-// fragmented filter.
+// removed if it is a value list, as nearly all are.
 void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
                             std::span<const GroupBlock* const> blocks,
-                            std::vector<ScoredList>& lists, std::vector<float>& shares,
-                            bool corrects_match_rates = false);
+                            std::vector<ScoredList>& lists, std::vector<float>& shares);
 
 }  // namespace flashvec

@@ -49,15 +49,6 @@ double GetLateShareLimit(const pb::RecallPromise& promise) {
   return std::min(1.6 * GetMissRate(promise), 0.12 + 0.4 * GetMissRate(promise));
 }
 
-bool HasStatistics(const ShardTask& scan) {
-  const auto& [first_list_indices, measured_shares, displacement, rejected_counts] =
-      scan.statistics;
-  return first_list_indices.size() == scan.result.ids.size() &&
-         measured_shares.size() == scan.lists.size() &&
-         std::ranges::all_of(first_list_indices,
-                             [&](uint32_t index) { return index < scan.lists.size(); });
-}
-
 }  // namespace
 
 double GetMissRate(const pb::RecallPromise& promise) {
@@ -83,7 +74,7 @@ void ConvergenceCheck::AddLists(const FilteredRanking& ranking) {
 
 size_t ConvergenceCheck::ChooseListCount(const Inputs& inputs) {
   const auto& [promise, ranking, scans, nearest, k, exclude_ids, is_outside_sample] = inputs;
-  if (nearest.ids.empty() || !std::ranges::all_of(scans, HasStatistics)) return 0;
+  if (nearest.ids.empty()) return 0;
   const auto list_count = static_cast<double>(lists_.size());
   const auto result_count = static_cast<double>(nearest.ids.size());
   const size_t sample_size = GetMinSampleSize(promise);
@@ -129,7 +120,6 @@ bool ConvergenceCheck::HasDistantResults(std::span<const ShardTask> scans, doubl
   const size_t list_count = std::min(kNearestListCount, lists_.size());
   double mass = 0;
   for (const ShardTask& scan : scans) {
-    if (!HasStatistics(scan)) return false;
     for (size_t i = 0; i < scan.lists.size(); ++i) {
       if (lists_.at(scan.lists[i]).position < list_count) {
         mass += scan.statistics.measured_shares[i];

@@ -46,8 +46,7 @@ class ConvergenceCheck {
   // Appends the chosen lists of `ranking` that it does not have yet.
   void AddLists(const FilteredRanking& ranking);
 
-  // Returns the number of lists that the query should read in all, or 0 if its answer is final. It
-  // is also final if a scan has no statistics, because a node of release 0.3.0 ran it.
+  // Returns the number of lists that the query should read in all, or 0 if its answer is final.
   size_t ChooseListCount(const Inputs& inputs);
 
   // Whether a check has failed, or the first lists of `scans` have clearly fewer matches than the

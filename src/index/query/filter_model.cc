@@ -165,8 +165,7 @@ bool IsValidFilterKnot(const pb::FilterKnot& knot) {
 }
 
 uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filter,
-                             bool uses_value_lists, size_t k, const FilterFeatures& features,
-                             bool adds_margin) {
+                             bool uses_value_lists, size_t k, const FilterFeatures& features) {
   std::optional<double> log_budget;
   const auto add_kind = [&](uint32_t kind) {
     log_budget =
@@ -174,13 +173,10 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
   };
   for (const ColumnFilter& column : filter.columns()) add_kind(column.column_index);
   if (filter.columns().size() > 1) add_kind(kConjunctionKind);
+  const bool adds_margin =
+      filter.IsFragmented() || (!uses_value_lists && IsOutsideRegion(features));
   if (log_budget) return RoundListCount(*log_budget + (adds_margin ? kUncalibratedLogMargin : 0));
   return uses_value_lists ? kDefaultValueListBudget : kDefaultBudget;
-}
-
-bool NeedsBudgetMargin(const CodeFilter& filter, bool uses_value_lists,
-                       const FilterFeatures& features) {
-  return filter.IsFragmented() || (!uses_value_lists && IsOutsideRegion(features));
 }
 
 bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,

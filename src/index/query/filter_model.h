@@ -48,12 +48,7 @@ bool IsValidFilterKnot(const pb::FilterKnot& knot);
 
 // A conjunction gets the largest budget of its own kind and those of its attributes.
 uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filter,
-                             bool uses_value_lists, size_t k, const FilterFeatures& features,
-                             bool adds_margin);
-
-// Whether calibration samples no such filter, or averages it with easier ones.
-bool NeedsBudgetMargin(const CodeFilter& filter, bool uses_value_lists,
-                       const FilterFeatures& features);
+                             bool uses_value_lists, size_t k, const FilterFeatures& features);
 
 // Whether a knot of the filter's kind, at `k` or above, was fitted to results as deep as these.
 bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,

@@ -94,19 +94,14 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
     has_features_ = true;
   }
   if (query_.budget == 0) {
-    const bool adds_margin = !query_.uses_format_3_rules &&
-                             NeedsBudgetMargin(*query_.filter, uses_value_lists_, features_);
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
-                                        uses_value_lists_, query_.probe_k, features_, adds_margin);
-    if (query_.uses_format_3_rules) return WidenForBudget();
-    // Models of release 0.3.0 keep their answers.
-    const bool has_min_count = routing_.probe_model->proto().has_sample_bounds();
-    if (has_min_count && !uses_value_lists_) {
+                                        uses_value_lists_, query_.probe_k, features_);
+    if (!uses_value_lists_) {
       const double count = unfiltered_mass_ / std::max(local_share_, 1 / kMinListRatio);
       query_.min_list_count = std::max(query_.min_list_count, static_cast<size_t>(count));
     }
     // The ConvergenceCheck cannot detect a shortfall in fewer lists.
-    if (AvoidsNearestLists() || (has_min_count && uses_value_lists_)) {
+    if (AvoidsNearestLists() || uses_value_lists_) {
       query_.min_list_count = std::max(query_.min_list_count, GetMinSampleSize(*routing_.promise));
     }
   }
@@ -142,10 +137,6 @@ bool FilteredRanking::MayLeaveOnlyDistantRows() const {
   // The sampled entries cannot tell a small local share of a fragmented filter from 0.
   return (AvoidsNearestLists() && !IsCalibrated()) ||
          (query_.filter->IsFragmented() && local_share_ < kMaxShareForValueLists);
-}
-
-bool FilteredRanking::NeedsMargin() const {
-  return AvoidsNearestLists() || NeedsBudgetMargin(*query_.filter, uses_value_lists_, features_);
 }
 
 bool FilteredRanking::RaiseListCount(size_t min_list_count) {

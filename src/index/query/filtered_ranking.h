@@ -30,8 +30,6 @@ class FilteredRanking {
     uint32_t budget = 0;
     // Applies whatever the budget.
     size_t min_list_count = 0;
-    // Chooses the lists that release 0.3.0 reads.
-    bool uses_format_3_rules = false;
   };
 
   // What `routing` and `query` point to must stay alive until the last call.
@@ -63,8 +61,6 @@ class FilteredRanking {
   bool IsCalibrated() const;
   // Whether the results may be farther from the query than any that calibration has measured.
   bool MayLeaveOnlyDistantRows() const;
-  // Whether the query reads more lists without `uses_format_3_rules`.
-  bool NeedsMargin() const;
 
   // Returns whether the lists are still chosen. If not, continue to rank.
   bool RaiseListCount(size_t min_list_count);

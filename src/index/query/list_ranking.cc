@@ -36,8 +36,7 @@ RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& 
           .promise = &manifest.promise(),
           .has_distance_errors = codec.encoding() != kRawEncoding,
           .precise_codec = codec.GetPreciseListCodec(),
-          .precise_group = static_cast<uint32_t>(value_group_count),
-          .keeps_format_3_answers = manifest.format_version() <= 3};
+          .precise_group = static_cast<uint32_t>(value_group_count)};
 }
 
 ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,

@@ -27,8 +27,6 @@ struct RoutingData {
   // Codec::GetPreciseListCodec, and the RankingOptions::value_group of those lists.
   const Codec* precise_codec = nullptr;
   uint32_t precise_group = 0;
-  // Release 0.3.0 can serve the version, and its answers may change only if they are wrong.
-  bool keeps_format_3_answers = false;
 };
 
 // The result points into both arguments, and lacks the router, the probe model and the shard map.

@@ -260,10 +260,9 @@ double ProbeModel::GetOutlierFactor(size_t k, double best_list_score) const {
   const double excess = std::max(0.0, (best_list_score - proto_.min_outlier_score()) / range);
   if (excess == 0) return 1;
   double max_factor = std::max(1.0, kMaxOutlierListCount / GetCandidateLimit(k));
-  // The candidate limit jumps above each knot, which must not lower the probe k. Models of release
-  // 0.3.0 keep their answers.
+  // The candidate limit jumps above each knot, which must not lower the probe k.
   for (const pb::ProbeKnot& knot : proto_.knots()) {
-    if (knot.k() >= k || !proto_.has_sample_bounds()) break;
+    if (knot.k() >= k) break;
     const double probe_k =
         std::floor(kMaxOutlierListCount / GetCandidateLimit(knot.k()) * knot.k());
     max_factor = std::max(max_factor, (probe_k + 0.5) / static_cast<double>(k));

@@ -8,7 +8,6 @@
 #include <absl/log/check.h>
 
 #include "index/attributes/code_filter.h"
-#include "index/query/answer_comparison.h"
 #include "index/query/precision_check.h"
 #include "index/query/query_anchors.h"
 
@@ -60,14 +59,8 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
       query_.fixed_probe_k.value_or(model.GetProbeK(query_.k, budget_.excluded_count));
   may_be_outlier_ = !has_fixed_lists_;
   sample_coverage_.reset();
-  if (UsesFormat2Rules(model.proto())) {
-    const size_t denied_count = EstimateDeniedResults(query_, routing.vector_count);
-    budget_.probe_k += denied_count;
-    budget_.excluded_count += denied_count;
-  }
   budget_.result_count = std::max(budget_.result_count, model.GetMinResultCount(budget_.probe_k));
-  uses_format_3_rules_ = routing.keeps_format_3_answers;
-  if (query_.filter != nullptr && !uses_format_3_rules_) RaiseFilterBudget();
+  if (query_.filter != nullptr) RaiseFilterBudget();
 
   SkipLimits& skip_limits = routing_.skip_limits;
   skip_limits.max_skipped_share *= model.GetSkipScale(budget_.probe_k);
@@ -121,8 +114,6 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   is_unsampled_ = false;
   is_frequent_ = false;
   uses_precise_lists_ = false;
-  uses_format_3_rules_ = false;
-  format_3_answer_.ids.clear();
   code_miss_rate_ = 0;
   scanned_list_count_ = 0;
   scan_step_count_ = 0;
@@ -176,8 +167,7 @@ void QueryPlan::PlanScoring(const ShardList& homes) {
                                      .probe_k = budget_.probe_k,
                                      .group_count = options.group_count,
                                      .budget = budget_.filter_budget,
-                                     .min_list_count = budget_.min_filtered_list_count,
-                                     .uses_format_3_rules = uses_format_3_rules_});
+                                     .min_list_count = budget_.min_filtered_list_count});
   StartRanking(homes, filtered_ranking_.GetOptions());
 }
 
@@ -198,8 +188,7 @@ void QueryPlan::ChooseStepAfterScoring() {
 
 void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
   if (!are_lists_chosen) return StartRanking(homes(), filtered_ranking_.GetOptions());
-  if (scans_.tasks().empty() && !uses_format_3_rules_ && !estimates_errors_ &&
-      NeedsFilterErrors()) {
+  if (scans_.tasks().empty() && !estimates_errors_ && NeedsFilterErrors()) {
     EnableFilterErrors();
   }
   convergence_check_.AddLists(filtered_ranking_);
@@ -269,9 +258,7 @@ size_t QueryPlan::CountListsToScan() const {
     primary_count += lists[count++].primary_count;
   }
   if (is_unsampled_) return std::max(count, std::min(budget_.min_list_count, lists.size()));
-  if (!uses_format_3_rules_) {
-    count = std::max(count, std::min(budget_.discarded_list_count, lists.size()));
-  }
+  count = std::max(count, std::min(budget_.discarded_list_count, lists.size()));
   return std::max(
       {count, std::min(std::max(budget_.min_list_count, budget_.sparse_list_count), lists.size()),
        model.CountLists(budget_.probe_k, lists.first(model_limit), affinities_)});
@@ -348,7 +335,7 @@ void QueryPlan::ChooseStepAfterScan() {
 // The lists must then be chosen as for a request with that many exclusions, which calibration has
 // measured with deferred shards. Those scan their lists again.
 bool QueryPlan::HasManyDeniedResults() const {
-  return !uses_format_3_rules_ && budget_.excluded_count > exclude_ids_.size() + query_.k / 4;
+  return budget_.excluded_count > exclude_ids_.size() + query_.k / 4;
 }
 
 bool QueryPlan::HasScannedAllRows() const {
@@ -385,8 +372,6 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
   pending_tasks_.clear();
   for (ShardTask& task : tasks) {
     task.filter = query_.filter;
-    task.corrects_match_rates =
-        query_.filter != nullptr && query_.filter->IsFragmented() && !uses_format_3_rules_;
     task.estimates_errors = estimates_errors_;
     pending_tasks_.push_back(&task);
   }
@@ -394,7 +379,6 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
 
 void QueryPlan::FinishAnswer() {
   step_ = Step::kDone;
-  if (ReachesTarget(*routing_.promise, format_3_answer_, answer_)) answer_ = format_3_answer_;
   if (routing_.distance_origin.empty()) return;
   const float offset = ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
   for (float& distance : answer_.distances) distance += offset;

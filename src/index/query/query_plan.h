@@ -62,10 +62,6 @@ struct QuerySpec {
 // and with the precise lists if the codes cannot rank its results.
 // Every decision depends on the arguments of Start alone.
 //
-// With RoutingData::keeps_format_3_answers, the plan first computes the answer of release 0.3.0. It
-// then continues as above, and returns the first answer unless the final one shows that it misses
-// the target.
-//
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
  public:
@@ -109,7 +105,11 @@ class QueryPlan {
                                                : budget_.min_list_count) > kMaxRankedListCount;
   }
   // Whether the plan, once done, has found the codes too coarse for the recall target.
-  bool IsTooImprecise() const { return code_miss_rate_ > 1 - routing_.promise->target(); }
+  bool IsBelowTarget() const { return code_miss_rate_ > 1 - routing_.promise->target(); }
+  // Valid if IsBelowTarget().
+  double EstimateRecall() const { return 1 - code_miss_rate_; }
+  // The excluded and denied ids among the nearest rows that the current lists are chosen for.
+  size_t planned_removed_count() const { return budget_.excluded_count; }
 
   // min(k, eligible rows) ids, once the plan is done.
   const MergedResult& answer() const { return answer_; }
@@ -166,8 +166,6 @@ class QueryPlan {
   void ChooseStepAfterScan();
   // Finishes the answer, or plans further lists.
   void CheckConvergence();
-  // Continues with the current rules, and saves the answer if those need further scans.
-  void EndFormat3Rules();
   // Whether the filter may leave only distant rows, or the query is outside the sample.
   bool NeedsFilterErrors() const;
   // Whether only the finished scans show the former.
@@ -206,7 +204,6 @@ class QueryPlan {
   bool is_unsampled_ = false;
   bool uses_precise_lists_ = false;
   bool has_all_precise_lists_ = false;
-  bool uses_format_3_rules_ = false;
   double code_miss_rate_ = 0;
   uint64_t region_ = 0;
 
@@ -226,8 +223,6 @@ class QueryPlan {
   RepetitionCheck repetition_check_;
   DuplicateRule duplicate_rule_ = DuplicateRule::kMean;
   MergedResult answer_;
-  // Empty unless further scans may replace it.
-  MergedResult format_3_answer_;
 
   Step step_ = Step::kDone;
   std::vector<ShardTask*> pending_tasks_;

@@ -4,7 +4,6 @@
 #include <bit>
 #include <optional>
 
-#include "index/query/answer_comparison.h"
 #include "index/query/precision_check.h"
 #include "index/query/query_plan.h"
 #include "index/recall_promise.h"
@@ -45,11 +44,10 @@ size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
   return count;
 }
 
-bool ExpectsDistantResults(const RoutingData& routing, const QuerySpec& query,
-                           const FilteredRanking& ranking, std::optional<SampleCoverage> coverage) {
+bool ExpectsDistantResults(const QuerySpec& query, const FilteredRanking& ranking,
+                           std::optional<SampleCoverage> coverage) {
   // Value lists lack the rejected rows, so their scans cannot measure a displacement.
-  if (!routing.keeps_format_3_answers && query.k < kTailRuleMinK && ranking.uses_value_lists() &&
-      ranking.AvoidsNearestLists()) {
+  if (query.k < kTailRuleMinK && ranking.uses_value_lists() && ranking.AvoidsNearestLists()) {
     return true;
   }
   return coverage == SampleCoverage::kNone || ranking.MayLeaveOnlyDistantRows();
@@ -57,10 +55,9 @@ bool ExpectsDistantResults(const RoutingData& routing, const QuerySpec& query,
 
 // Whether the query reads value lists, and so few removed rows would lower its recall that only the
 // distances of its results can show them.
-bool MayHaveUndetectedDisplacement(const RoutingData& routing, const QuerySpec& query,
-                                   const FilteredRanking& ranking) {
+bool MayHaveUndetectedDisplacement(const QuerySpec& query, const FilteredRanking& ranking) {
   const size_t limit = kToleratedValueListDisplacement + query.k / kResultsPerDisplacedRow;
-  return query.filter != nullptr && !routing.keeps_format_3_answers && ranking.uses_value_lists() &&
+  return query.filter != nullptr && ranking.uses_value_lists() &&
          ranking.GetRowShare() * kMaxUndetectedRowCount > static_cast<double>(limit);
 }
 
@@ -81,15 +78,14 @@ void QueryPlan::CheckConvergence() {
     return PlanScoring(homes());
   }
   if (has_fixed_lists_ || scans_.tasks().empty()) return FinishAnswer();
-  if (uses_format_3_rules_) return EndFormat3Rules();
   size_t list_count = ChooseFilteredListCount();
-  // Calibration covers neither case. A repetition could replace correct answers of format 3.
-  if (query_.filter != nullptr && !routing_.keeps_format_3_answers) {
+  // Calibration covers neither case.
+  if (query_.filter != nullptr) {
     needs_convergence_check_ |= sample_coverage_ == SampleCoverage::kNone || IsDisplacedByFilter();
   }
   has_distant_filter_ |=
       LacksFilterErrors() ||
-      (estimates_errors_ && MayHaveUndetectedDisplacement(routing_, query_, filtered_ranking_) &&
+      (estimates_errors_ && MayHaveUndetectedDisplacement(query_, filtered_ranking_) &&
        HasDenseResults(scans_, query_.k, budget_.result_count));
   if (has_distant_filter_ && !estimates_errors_) {
     list_count = std::max(list_count, scans_.CountLists());
@@ -102,29 +98,10 @@ void QueryPlan::CheckConvergence() {
   PlanFilteredStep(filtered_ranking_.RaiseListCount(list_count));
 }
 
-void QueryPlan::EndFormat3Rules() {
-  uses_format_3_rules_ = false;
-  if (query_.filter != nullptr &&
-      (query_.k < GetMinSampleSize(*routing_.promise) || filtered_ranking_.NeedsMargin())) {
-    // Such scans have too few results or no errors.
-    if (query_.k < GetMinSampleSize(*routing_.promise) || NeedsFilterErrors()) ClearScans();
-    RaiseFilterBudget();
-    PlanScoring(homes());
-  } else if (query_.filter == nullptr && scan_step_count_ > 1 && HasManyDeniedResults()) {
-    budget_.min_primary_count = 0;
-    PlanScoring(homes());
-  } else if (scans_.CountLists() < budget_.discarded_list_count) {
-    PlanScoring(homes());
-  } else {
-    CheckConvergence();
-  }
-  if (step_ != Step::kDone) format_3_answer_ = answer_;
-}
-
 bool QueryPlan::NeedsFilterErrors() const {
   return routing_.has_distance_errors &&
-         (ExpectsDistantResults(routing_, query_, filtered_ranking_, sample_coverage_) ||
-          MayHaveUndetectedDisplacement(routing_, query_, filtered_ranking_));
+         (ExpectsDistantResults(query_, filtered_ranking_, sample_coverage_) ||
+          MayHaveUndetectedDisplacement(query_, filtered_ranking_));
 }
 
 bool QueryPlan::LacksFilterErrors() const {
@@ -134,8 +111,7 @@ bool QueryPlan::LacksFilterErrors() const {
 }
 
 void QueryPlan::EnableFilterErrors() {
-  has_distant_filter_ |=
-      ExpectsDistantResults(routing_, query_, filtered_ranking_, sample_coverage_);
+  has_distant_filter_ |= ExpectsDistantResults(query_, filtered_ranking_, sample_coverage_);
   estimates_errors_ = true;
   budget_.result_count += GetPrecisionSampleSize(query_.k) - query_.k;
 }
@@ -167,9 +143,8 @@ size_t QueryPlan::ChooseFilteredListCount() {
   const size_t sample_size = GetMinSampleSize(*routing_.promise);
   MergedResult sample;
   if (query_.k < sample_size) MergeScans(sample_size, sample);
-  const bool has_dense_results =
-      MayHaveUndetectedDisplacement(routing_, query_, filtered_ranking_) &&
-      HasDenseResults(scans_, query_.k, budget_.result_count);
+  const bool has_dense_results = MayHaveUndetectedDisplacement(query_, filtered_ranking_) &&
+                                 HasDenseResults(scans_, query_.k, budget_.result_count);
   return convergence_check_.ChooseListCount(
       {.promise = *routing_.promise,
        .ranking = filtered_ranking_,

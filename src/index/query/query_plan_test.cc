@@ -99,7 +99,6 @@ class QueryPlanTest : public ::testing::Test {
     RoutingData routing{&router_, &model, &shard_map_, kPartitionCount * kListSize};
     routing.promise = &promise_;
     routing.has_distance_errors = has_distance_errors_;
-    routing.keeps_format_3_answers = keeps_format_3_answers_;
     plan_.Start(routing, query);
     std::vector<size_t> task_counts;
     for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
@@ -116,7 +115,6 @@ class QueryPlanTest : public ::testing::Test {
   ShardMap shard_map_ = CreateDisjointShards();
   pb::RecallPromise promise_;
   bool has_distance_errors_ = false;
-  bool keeps_format_3_answers_ = false;
   std::function<void(pb::ProbeModel&)> edit_model_;
   std::function<void(ShardTask&)> edit_scan_;
   QueryPlan plan_;
@@ -228,23 +226,6 @@ TEST_F(QueryPlanTest, FindsTheIdsBehindADeniedRegion) {
           {.k = 50, .denied_count = 1000, .is_denied = [](uint64_t id) { return id < 1000; }},
           /*uses_threshold=*/true);
   EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(1000, 50)));
-}
-
-TEST_F(QueryPlanTest, ALatePageOfFormat3ChangesOnlyIfItMissesTheTarget) {
-  promise_.set_target(0.9);
-  keeps_format_3_answers_ = true;
-  const std::vector<uint64_t> excluded_ids = MakeIdRange(0, 600);
-  for (const uint64_t missed_count : {10, 11}) {
-    // The first scans have other rows in place of the first results.
-    edit_scan_ = [&](ShardTask& task) {
-      for (uint64_t& id : task.result.ids) {
-        if (plan_.scan_step_count() == 0 && id >= 600 && id < 600 + missed_count) id += 10'000;
-      }
-    };
-    RunPlan(/*list_count=*/1, {.k = 100, .exclude_ids = excluded_ids});
-    EXPECT_GT(plan_.scan_step_count(), 1);
-    EXPECT_EQ(plan_.answer().ids.front(), missed_count == 10 ? 10'600 : 600);
-  }
 }
 
 // As a third of the negated queries of the dataset `text` are.

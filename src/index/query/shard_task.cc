@@ -28,8 +28,7 @@ void ShardTask::ScoreBlocks(const Codec& codec, float redundancy_penalty,
   ScoreGroups(codec.metric(), query, blocks, GetCandidateLimit(), candidates,
               {redundancy_penalty, codec.list_capacity()});
   if (filter != nullptr) {
-    EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares,
-                           corrects_match_rates);
+    EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares);
   }
 }
 
@@ -47,6 +46,13 @@ void ShardTask::SetSelectedLists(std::vector<ListId> selected_lists) {
     limit = ComputeShardLimit(limit, lists.size(), threshold->max_list_count);
   }
   threshold.reset();
+}
+
+bool ShardTask::HasStatistics() const {
+  return statistics.first_list_indices.size() == result.ids.size() &&
+         statistics.measured_shares.size() == lists.size() &&
+         std::ranges::all_of(statistics.first_list_indices,
+                             [this](uint32_t index) { return index < lists.size(); });
 }
 
 ShardTask& ShardTaskVector::FindOrAddTask(CoverPart part, size_t first_index) {

@@ -34,6 +34,10 @@ struct ShardTask {
   // Both clear `threshold`, and lower `limit` to the lists' share of the results.
   void SelectLists();
   void SetSelectedLists(std::vector<ListId> selected_lists);
+  // Whether the scan must set `statistics`.
+  bool NeedsStatistics() const { return filter != nullptr || estimates_errors; }
+  // Whether `statistics` describes `result` and `lists`.
+  bool HasStatistics() const;
 
   // See CoverPart.
   uint32_t shard = 0;
@@ -60,8 +64,6 @@ struct ShardTask {
   // If set, the scan applies it and sets `statistics`, and ScoreBlocks also sets the
   // `eligible_shares` of `candidates`.
   const CodeFilter* filter = nullptr;
-  // See EstimateEligibleShares.
-  bool corrects_match_rates = false;
   std::vector<float> eligible_shares;
   ScanStatistics statistics;
 };

@@ -6,9 +6,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
 
-#include "serve/coordinator/filter_cost.h"
 #include "serve/coordinator/query_executor.h"
 #include "serve/coordinator/query_forwarder.h"
+#include "serve/coordinator/query_refusals.h"
 #include "serve/coordinator/request_validation.h"
 
 namespace flashvec {
@@ -159,14 +159,11 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
 
   const auto advance_plan = [&plan] { plan->Advance(); };
   while (plan->step() != QueryPlan::Step::kDone) {
+    CO_RETURN_IF_ERROR(CheckRankingLimit(*plan, query));
     if (query.filter != nullptr) {
       CO_RETURN_IF_ERROR(CheckFilterCost(
           *plan, searcher_.GetScanTimeEstimator(version.codec(), *plan->tasks().front()),
           context_.loop.GetTime(), query));
-    } else if (plan->ExceedsRankingLimit()) {
-      co_return absl::ResourceExhaustedError(absl::StrFormat(
-          "after %d denied or excluded ids, the query needs over %d lists for the recall target",
-          plan->answer().excluded_count, kMaxRankedListCount));
     }
     if (plan->step() == QueryPlan::Step::kScanLists && plan->scan_step_count() > 0) {
       context_.counters.RecordEvent(Event::kRepeatedScan);
@@ -182,7 +179,7 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   executor.WriteResponse();
-  if (plan->IsTooImprecise()) context_.counters.RecordEvent(Event::kImpreciseAnswer);
+  if (plan->IsBelowTarget()) context_.counters.RecordEvent(Event::kImpreciseAnswer);
   // The client spreads the region's queries over its candidates, so each one stands for that many.
   const Duration service_time = context_.admission.EstimateServiceTime(
       plan->scanned_list_count() * version.codec().list_bytes());
@@ -198,7 +195,8 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     recorder_.RecordAnswer(version.manifest(), query.request, query.response,
                            IsNearDeniedIds(query, plan->answer()));
   }
-  co_return absl::OkStatus();
+  // The audit has the answer even if it is refused, and so corrects the version.
+  co_return CheckEstimatedRecall(*plan, query);
 }
 
 // A node is usually only milliseconds behind. The wait leaves the client time for another node.

@@ -39,7 +39,9 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
     task.statistics.displacement = response.displacement();
     task.statistics.rejected_counts.assign(response.rejected_counts().begin(),
                                            response.rejected_counts().end());
-    return absl::OkStatus();
+    if (task.HasStatistics() || task.filter == nullptr) return absl::OkStatus();
+    return absl::InternalError(
+        absl::StrFormat("the response of shard %d has malformed scan statistics", task.shard));
   }
   task.eligible_shares.assign(response.eligible_shares().begin(), response.eligible_shares().end());
   task.candidates.resize(response.ids_size());
@@ -129,7 +131,6 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   *request.mutable_query() = query_.request.query();
   request.set_limit(task.limit);
   request.set_estimates_errors(task.estimates_errors);
-  request.set_corrects_match_rates(task.corrects_match_rates);
   if (task.filter != nullptr) *request.mutable_filter() = query_.request.filter();
   if (task.threshold) {
     request.set_max_score(task.threshold->max_score);
@@ -194,6 +195,7 @@ void QueryExecutor::WriteResponse() {
   response.set_denylist_revision(query_.pinned.index->denylist_revision);
   response.mutable_ids()->Assign(answer.ids.begin(), answer.ids.end());
   response.mutable_distances()->Assign(answer.distances.begin(), answer.distances.end());
+  response.set_is_below_target(plan_.IsBelowTarget());
   response.mutable_cost()->set_lists_scanned(plan_.scanned_list_count());
   response.mutable_cost()->set_node_count(involved_members_.size());
 }

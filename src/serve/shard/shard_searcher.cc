@@ -75,9 +75,9 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_list));
   }
   const auto select_results = [&](ShardTask& output) {
-    const TimePoint start_time = task.filter != nullptr ? Clock::now() : TimePoint();
+    const TimePoint start_time = task.NeedsStatistics() ? Clock::now() : TimePoint();
     scanner->Finish(output.result);
-    if (task.filter == nullptr) return;
+    if (!task.NeedsStatistics()) return;
     scanner->ComputeStatistics(task.lists, output.result, output.statistics);
     selection_time = Clock::now() - start_time;
   };

@@ -30,8 +30,7 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   CO_ASSIGN_OR_RETURN(const auto filter, scope.data().CompileFilter(request.filter()));
   ShardTask task{.estimates_errors = request.estimates_errors(),
                  .limit = request.limit(),
-                 .filter = filter.get(),
-                 .corrects_match_rates = request.corrects_match_rates()};
+                 .filter = filter.get()};
   const ScoreThreshold threshold{request.max_score(), request.max_list_count()};
   if (threshold.max_list_count > 0) task.threshold = threshold;
   pb::ShardResponse response;

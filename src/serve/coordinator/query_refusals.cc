@@ -1,7 +1,9 @@
-#include "serve/coordinator/filter_cost.h"
+#include "serve/coordinator/query_refusals.h"
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
+#include <string>
 
 #include <absl/strings/str_format.h>
 
@@ -9,9 +11,6 @@
 
 namespace flashvec {
 namespace {
-
-constexpr std::string_view kRemedies =
-    "lower k, widen the filter, or build with --selective-attribute or from only these rows";
 
 // Ranking a list takes about as long as reading this many bytes, unless the drives are slow.
 constexpr size_t kBytesPerRankedList = 200;
@@ -37,18 +36,59 @@ std::optional<ShardTask> CreateTimingScan(const QueryPlan& plan, const Query& qu
                    .filter = task->filter};
 }
 
+// Why a query needs many lists, as the subject of a message, and how to lower their number.
+struct CostCause {
+  std::string subject;
+  std::string_view remedies;
+};
+
+CostCause FindCostCause(const QueryPlan& plan, const Query& query) {
+  // Fewer removed ids hardly change the list count.
+  if (query.filter != nullptr && plan.planned_removed_count() <= query.request.k() / 4) {
+    return {"the filter",
+            "lower k, widen the filter, or build with --selective-attribute or from only these "
+            "rows"};
+  }
+  if (plan.planned_removed_count() == 0) {
+    return {"the query", "lower k, or recalibrate with queries like this one"};
+  }
+  return {
+      absl::StrFormat("after %d denied or excluded ids, the query", plan.planned_removed_count()),
+      "exclude fewer of its nearest ids, or build without the denied rows"};
+}
+
 }  // namespace
+
+absl::Status CheckRankingLimit(const QueryPlan& plan, const Query& query) {
+  if (!plan.ExceedsRankingLimit()) return absl::OkStatus();
+  const CostCause cause = FindCostCause(plan, query);
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("%s needs more than the nearest %d lists for the recall target; %s",
+                      cause.subject, kMaxRankedListCount, cause.remedies));
+}
+
+absl::Status CheckEstimatedRecall(const QueryPlan& plan, const Query& query) {
+  if (!plan.IsBelowTarget() || query.request.allow_below_target()) return absl::OkStatus();
+  const pb::VersionManifest& manifest = query.pinned.data().manifest();
+  std::string rows = "the nearest rows of this query";
+  if (const size_t count = plan.answer().excluded_count; count > query.request.k() / 4) {
+    rows = absl::StrFormat("the rows behind %d denied or excluded ids", count);
+  } else if (query.filter != nullptr) {
+    rows = "the rows that the filter leaves";
+  }
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the estimated recall is %.2f, below the target of %g: the codes of index \"%s\" are too "
+      "coarse to rank %s; request a larger k, build with --encoding raw, or set allow_below_target "
+      "to get a flagged answer",
+      std::floor(100 * plan.EstimateRecall()) / 100, manifest.promise().target(), manifest.index(),
+      rows));
+}
 
 absl::Status CheckFilterCost(const QueryPlan& plan, ScanTimeEstimator& estimator, TimePoint now,
                              Query& query) {
   const size_t list_bytes = query.pinned.data().codec().list_bytes();
   const bool is_ranking = plan.step() == QueryPlan::Step::kScoreGroups;
   size_t list_count = is_ranking ? plan.filtered_ranking().width() : 0;
-  if (plan.ExceedsRankingLimit()) {
-    return absl::ResourceExhaustedError(
-        absl::StrFormat("the filter matches too few rows in the query's nearest %d lists; %s",
-                        kMaxRankedListCount, kRemedies));
-  }
   // The shards read in parallel.
   for (const ShardTask* task : plan.tasks()) list_count = std::max(list_count, task->lists.size());
   Duration time =
@@ -61,11 +101,12 @@ absl::Status CheckFilterCost(const QueryPlan& plan, ScanTimeEstimator& estimator
     // The nodes that would read the lists also check the deadline.
     if (!query.timing_scan) estimator = {};
   }
+  const CostCause cause = FindCostCause(plan, query);
   return absl::ResourceExhaustedError(absl::StrFormat(
-      "the filter needs to %s %d lists, or about %.1f ms, but %.1f ms of the timeout remain; raise "
-      "the timeout, %s",
-      is_ranking ? "rank" : "read", list_count, 1e3 * ToSeconds(time),
-      1e3 * std::max(0.0, ToSeconds(remaining_time)), kRemedies));
+      "%s needs to %s %d lists, or about %.1f ms, but %.1f ms of the timeout remain; raise the "
+      "timeout, %s",
+      cause.subject, is_ranking ? "rank" : "read", list_count, 1e3 * ToSeconds(time),
+      1e3 * std::max(0.0, ToSeconds(remaining_time)), cause.remedies));
 }
 
 }  // namespace flashvec

@@ -1,3 +1,4 @@
+// The refusals that follow from a query's plan. Each message names the cause and its remedies.
 #pragma once
 
 #include <absl/status/status.h>
@@ -7,6 +8,13 @@
 #include "serve/shard/scan_time_estimator.h"
 
 namespace flashvec {
+
+// Returns RESOURCE_EXHAUSTED if the current step of `plan` would rank too many lists.
+absl::Status CheckRankingLimit(const QueryPlan& plan, const Query& query);
+
+// Returns FAILED_PRECONDITION if the answer of the finished `plan` is below the recall target,
+// unless the request has `allow_below_target`.
+absl::Status CheckEstimatedRecall(const QueryPlan& plan, const Query& query);
 
 // Returns RESOURCE_EXHAUSTED, with what would help, unless the remaining work of a filtered `plan`
 // can finish by the deadline of `query`. Call it before each step. May set `query.timing_scan`.
