@@ -87,7 +87,8 @@ def build_index(
         options.binary, "--config", options.directory / "cluster.toml", "build", INDEX,
         "--input", input_path, "--metric", options.metric,
         "--queries", find_split(options.dataset, "learn"),
-        "--attribute-columns", ",".join(attributes), "--k-range", f"{MIN_K}:{MAX_K}",
+        "--row-index-ids", "--attribute-columns", ",".join(attributes),
+        "--k-range", f"{MIN_K}:{MAX_K}",
         "--max-excluded-ids", 1000, *shlex.split(options.build_arguments),
     )  # fmt: skip
     result_path.write_text(json.dumps(build))

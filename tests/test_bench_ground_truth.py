@@ -35,7 +35,9 @@ def test_filtered_file_with_fewer_neighbors_than_the_answer_is_refused(start_clu
     cluster = start_cluster(nodes=1)
     dataset = generate_dataset(tmp_path, 2000, dimension=16, query_count=1)
     items = tmp_path / "items.parquet"
-    pq.write_table(pa.table({"price": range(2000), "v": list(dataset.base)}), items)
+    pq.write_table(
+        pa.table({"id": range(2000), "price": range(2000), "v": list(dataset.base)}), items
+    )
     cluster.build("items", items, k_range="10:10", encoding="raw", attribute_columns="price")
     (ids,), distances = search_exactly(dataset.base[:5], dataset.queries, 5)
     options = {"groundtruth": write_ground_truth(tmp_path / "neighbors.bin", ids, distances)}

@@ -129,6 +129,7 @@ def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, data
     for name, path in paths.items():
         table = pa.table({"embedding": list(read_matrix(path))})
         pq.write_table(table, tmp_path / f"{name}.parquet")
+    row_count = len(read_matrix(dataset.base_path))
     # These options shorten the builds, and keep the recall far above the limit of the job.
     job = job.replace("--no-publish", "--no-publish --encoding raw --recall-target 0.97")
     environment = ENVIRONMENT | {
@@ -139,7 +140,7 @@ def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, data
     def run_job(day):
         """Returns the exit code and the states of the versions."""
         process = run_command(
-            sys.executable, "-c", job, day, cwd=tmp_path, env=environment, check=False
+            sys.executable, "-c", job, day, row_count, cwd=tmp_path, env=environment, check=False
         )
         print(process.stderr)
         versions = cluster.run_json("versions", "items")["versions"]
@@ -155,7 +156,7 @@ def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, data
 
     # A rebuild of the old vectors gets a higher number than the interrupted job's version.
     interrupted_job = job[: job.index("canary = ")]
-    run_command(sys.executable, "-c", interrupted_job, 3, cwd=tmp_path, env=environment)
+    run_command(sys.executable, "-c", interrupted_job, 3, row_count, cwd=tmp_path, env=environment)
     cluster.run("rebuild", "items", queries=dataset.learn_path)
     exit_code, states = run_job(3)
     assert (exit_code, states[-2:]) == (0, ["serving", "standby"])

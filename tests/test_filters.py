@@ -82,7 +82,7 @@ def cluster(start_module_cluster, dataset, rows):
     cluster.build(
         "items", dataset.base_path.with_suffix(".parquet"), "ip", queries=dataset.learn_path,
         attribute_columns=COLUMNS, selective_attribute="country", k_range=f"{K}:{K}",
-        max_excluded_ids=20, partition_vectors=4000, shard_overlap=1,
+        max_excluded_ids=20, partition_vectors=4000, shard_overlap=1, row_index_ids=True,
     )  # fmt: skip
     return cluster
 
@@ -159,7 +159,7 @@ def test_invalid_attribute_fails_the_build(cluster, tmp_path, values, message):
         tmp_path / "rows.jsonl", [{"vector": [1, 2], "tag": tag} for tag in values]
     )
     assert message in cluster.run_failing(
-        "build", "invalid", input=path, metric="l2", attribute_columns="tag"
+        "build", "invalid", input=path, metric="l2", attribute_columns="tag", row_index_ids=True
     )
 
 
@@ -200,7 +200,7 @@ def test_too_wide_attributes_fail_the_build(cluster, tmp_path):
     pq.write_table(pa.table({"vector": vectors, **columns}), tmp_path / "rows.parquet")
     assert "320 bits for each row; the limit is 256" in cluster.run_failing(
         "build", "invalid", input=tmp_path, metric="l2", attribute_columns=",".join(columns),
-        k_range="10:10", max_excluded_ids=0,
+        k_range="10:10", max_excluded_ids=0, row_index_ids=True,
     )  # fmt: skip
 
 

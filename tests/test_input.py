@@ -76,7 +76,7 @@ def test_table_or_unfinished_export_needs_an_option(cluster, tmp_path, marker, o
     (tmp_path / marker).touch()
     for inputs in (tmp_path, tmp_path / "day=1", tmp_path / "day=*/*.parquet"):
         assert f"--{option}" in get_refusal(cluster, inputs)
-    assert build_and_search_ids(cluster, tmp_path, **{option: True}) == IDS
+    assert build_and_search_ids(cluster, tmp_path, exclude="metadata", **{option: True}) == IDS
 
 
 def test_missing_skipped_and_surplus_files_are_refused(cluster, tmp_path):
@@ -86,9 +86,11 @@ def test_missing_skipped_and_surplus_files_are_refused(cluster, tmp_path):
     path = path.rename(tmp_path / "a.parquet")
     assert "twice" in get_refusal(cluster, [tmp_path, path])
     (tmp_path / "b.json").write_text('{"v": [1, 2, 3, 4]}')
-    assert "b.json looks like part of the export" in get_refusal(cluster, tmp_path)
+    assert "--exclude 'b.json'" in get_refusal(cluster, tmp_path)
     queries = write_table(tmp_path / "queries.parquet", columns)
-    assert "includes the query file" in get_refusal(cluster, tmp_path, queries=queries)
+    assert "includes the query file" in get_refusal(
+        cluster, tmp_path, queries=queries, exclude="b.json"
+    )
 
 
 def test_ids_under_another_name_need_an_option(cluster, tmp_path):
@@ -239,7 +241,7 @@ def test_unreadable_embedding_column_is_not_replaced_by_another_list(cluster, tm
 
 def test_metadata_and_an_empty_staging_directory_of_a_copy_are_ignored(cluster, tmp_path):
     write_table(tmp_path / "a.parquet", {"id": IDS, "v": list(VECTORS)})
-    (tmp_path / "manifest-20270108").write_text('{"files": ["a.parquet"]}\n')
+    (tmp_path / "README.md").write_text("The items of one day.")
     (tmp_path / "_SUCCESS").touch()
     (tmp_path / "_temporary").mkdir()
     copy_time = (tmp_path / "_SUCCESS").stat().st_mtime + 1
@@ -281,7 +283,7 @@ def test_null_id_does_not_turn_the_ids_into_row_indices(cluster, tmp_path):
         assert f"could be in '{name}'" in get_refusal(cluster, path)
     columns = {"rating": [float(row % 5) for row in ROW_INDICES], "v": list(VECTORS)}
     path = write_table(tmp_path / "a.parquet", {"sku": [None, *map(float, IDS[1:])], **columns})
-    assert "could be in 'sku';" in get_refusal(cluster, path)
+    assert "could be in 'sku' or 'rating';" in get_refusal(cluster, path)
     np.save(tmp_path / "a.npy", VECTORS)
     assert "--id-column needs" in get_refusal(cluster, tmp_path / "a.npy", id_column="sku")
 
@@ -299,32 +301,41 @@ def test_search_refuses_query_parts_that_are_misordered_or_missing(cluster, tmp_
     assert "part 1 of" in cluster.run_failing("search", "items", file_order="numeric", **options)
 
 
-@pytest.mark.parametrize("name", ["feed.json", "feed", "feed.jsonl.1"])
-def test_search_skips_no_file_of_queries(cluster, tmp_path, name):
-    queries = tmp_path / "queries"
-    queries.mkdir()
-    for path in (queries / "ads.jsonl", queries / name):
-        path.write_text(json.dumps({"v": VECTORS[0].tolist()}))
-    error = cluster.run_failing(
-        "search", "items", queries=queries, k=1, output=tmp_path / "r.jsonl"
-    )
-    assert f"{name} looks like part of the export" in error
+def test_unread_file_fails_a_build_or_search_unless_it_is_excluded(cluster, tmp_path):
+    export = write_table(tmp_path / "export/a.parquet", {"id": IDS, "v": list(VECTORS)}).parent
+    np.savetxt(export / "b.csv.xz", VECTORS + 1, delimiter=",")
+    (export / "stats.json").write_text(json.dumps({"mean": VECTORS[0].tolist()}))
+    search_options = {"queries": export, "k": 1, "output": tmp_path / "results.jsonl"}
+    for exclude, name in ((None, "b.csv.xz"), ("*.xz", "stats.json")):
+        options = {"exclude": exclude, "allow_incomplete_export": True}
+        assert f"--exclude '{name}'" in get_refusal(cluster, export, **options)
+        error = cluster.run_failing("search", "items", **search_options, **options)
+        assert f"--exclude '{name}'" in error
+
+    np.save(export / "log.npy", VECTORS + 0.01)
+    cluster.build("items", export, queries=export / "log.npy", exclude="[bsl]*", **OPTIONS)
+    assert [row["ids"][0] for row in cluster.search("items", export, 1, exclude="[bsl]*")] == IDS
 
 
-def test_search_skips_no_queries_beside_an_empty_file(cluster, tmp_path):
-    queries = tmp_path / "queries"
-    queries.mkdir()
-    (queries / "a.json").write_text(json.dumps({"v": VECTORS[0].tolist()}))
-    (queries / "b.jsonl").touch()
-    options = {"queries": queries, "k": 1, "output": tmp_path / "results.jsonl"}
-    assert "a.json looks like part" in cluster.run_failing("search", "items", **options)
+def test_export_without_its_last_part_fails_the_expected_row_count(cluster, tmp_path):
+    for number, part in enumerate(np.split(VECTORS, 3)):
+        np.save(tmp_path / f"part-{number}.npy", part)
+    assert build_and_search_ids(cluster, tmp_path, expected_rows=ROW_COUNT) == ROW_INDICES
+    assert "--expected-rows is 119" in get_refusal(cluster, tmp_path, expected_rows=119)
+    (tmp_path / "part-2.npy").unlink()
+    error = get_refusal(cluster, tmp_path, expected_rows=ROW_COUNT)
+    assert "80 rows in 2 files, but --expected-rows" in error
 
 
-def test_search_skips_metadata_with_a_list_of_another_length(cluster, tmp_path):
-    path = write_table(tmp_path / "export/a.parquet", {"id": IDS, "v": list(VECTORS)})
-    build_and_search_ids(cluster, path)
-    (path.parent / "metadata.json").write_text('{"shape": [120, 4]}')
-    assert [row["ids"][0] for row in cluster.search("items", path.parent, 1)] == IDS
+def test_id_that_an_answer_would_change_is_refused(cluster, tmp_path):
+    for text in ("00123", "+123", "123 "):
+        path = write_table(tmp_path / "a.parquet", {"id": [text], "v": [VECTORS[0]]})
+        (tmp_path / "b.jsonl").write_text(json.dumps({"id": text, "v": [1, 2, 3, 4]}))
+        for inputs in (path, tmp_path / "b.jsonl"):
+            assert f"row 0: id '{text}' would be returned as 123" in get_refusal(cluster, inputs)
+    write_table(path, {"id": [-5], "v": [VECTORS[0]]})
+    (tmp_path / "b.jsonl").write_text(json.dumps({"id": 2**63, "v": [1, 2, 3, 4]}))
+    assert f"the ids -5 and {2**63}" in get_refusal(cluster, tmp_path)
 
 
 def test_extensionless_part_with_only_null_embeddings_is_not_skipped(cluster, tmp_path):
@@ -377,5 +388,7 @@ def test_query_sample_and_attributes_beyond_the_worker_memory_are_refused(cluste
     row_count = 100_000
     vectors = pa.FixedSizeListArray.from_arrays(np.arange(row_count, dtype=np.float32), 1)
     write_table(path, {"title": [f"{row:0250}" for row in range(row_count)], "v": vectors})
-    refusal = get_refusal(cluster, path, attribute_columns="title", worker_memory_mb=256)
+    refusal = get_refusal(
+        cluster, path, attribute_columns="title", row_index_ids=True, worker_memory_mb=256
+    )
     assert "values of --attribute-columns" in refusal

@@ -86,23 +86,6 @@ def test_lost_part_with_the_name_of_another_is_refused(cluster, tmp_path):
     assert "late/part-0.parquet is missing" in get_refusal(cluster, tmp_path)
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        '{"v": null}\n{"v": [1, 2, 3, 4]}\n',
-        '{"w": [1]}\n{"w": [1, 2, 3, 4]}\n',
-        '{"v": [1, 2]}\n',
-        '[\n{"v":\n[1, 2, 3, 4]}\n]\n',
-    ],
-)
-def test_json_file_of_rows_is_not_skipped_for_its_first_row(cluster, tmp_path, text):
-    directory = write_columns(tmp_path / "rows/b.jsonl", {"v": list(VECTORS)}).parent
-    (directory / "a.json").write_text(text)
-    options = {"queries": directory, "k": 1, "output": tmp_path / "results.jsonl"}
-    assert "a.json looks like part" in cluster.run_failing("search", "items", **options)
-    assert "a.json looks like part" in get_refusal(cluster, directory)
-
-
 def test_nested_integers_are_embeddings_unless_their_lists_are_shorter(cluster, tmp_path):
     path = tmp_path / "a.parquet"
     for nested_list in ({"embedding": list(range(16))}, [list(range(16))]):
@@ -128,30 +111,16 @@ def test_unused_column_of_a_type_that_arrow_lacks_is_ignored(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("name", ["a.parquet", "a.jsonl"])
-def test_floating_point_ids_do_not_become_row_indices(cluster, tmp_path, name):
-    skus = list(map(float, IDS))
-    columns = {"rating": [None, 1.0, 2.0, 5.0] * 100, "v": list(VECTORS)}
-    for values in ([None, skus[2], *skus[2:]], [None] * 300 + skus[300:], [skus[1], *skus[1:]]):
-        path = write_columns(tmp_path / name, {"sku": values, **columns})
-        assert "could be in 'sku';" in get_refusal(cluster, path)
-    assert cluster.build("rated", write_columns(path, columns), **OPTIONS)["vector_count"] == 400
-
-
-@pytest.mark.parametrize("name", ["a.parquet", "a.jsonl"])
-def test_ids_that_are_an_attribute_do_not_become_row_indices(cluster, tmp_path, name):
-    columns = {"seller_id": [row // 4 for row in IDS], "max_bid": IDS, "v": list(VECTORS)}
-    columns["campaign_id"] = IDS[:4] + [None] * (len(IDS) - 4)
-    attributes = "seller_id,max_bid,campaign_id"
-    options = {"attribute_columns": f"{attributes},item_id"}
-    for ids in (list(map(str, IDS)), [None, *map(float, IDS[1:])], IDS):
-        path = write_columns(tmp_path / name, {"item_id": ids, **columns})
-        assert "could be in 'item_id';" in get_refusal(cluster, path, **options)
-    other_path = write_columns(tmp_path / "other" / name, {"POSTID": IDS, "v": list(VECTORS)})
-    assert "could be in 'POSTID';" in get_refusal(cluster, other_path, attribute_columns="POSTID")
-    for id_option in ({"id_column": "item_id"}, {"row_index_ids": True}):
-        cluster.build("attributes", path, **OPTIONS, **options, **id_option)
-    write_columns(path, columns)
-    cluster.build("attributes", path, attribute_columns=attributes, **OPTIONS)
+def test_table_with_another_column_does_not_default_to_row_indices(cluster, tmp_path, name):
+    for values in ([None, *map(float, IDS[1:])], [None] * 400, [True] * 400, IDS):
+        path = write_columns(tmp_path / name, {"offer": values, "v": list(VECTORS)})
+        for attribute_columns in (None, "offer"):
+            error = get_refusal(cluster, path, attribute_columns=attribute_columns)
+            assert "could be in 'offer'; pass --id-column NAME, or --row-index-ids" in error
+    for option, expected_id in (({"id_column": "offer"}, IDS[7]), ({"row_index_ids": True}, 7)):
+        index = f"{path.suffix[1:]}{expected_id}"
+        cluster.build(index, path, attribute_columns="offer", **OPTIONS, **option)
+        assert cluster.search(index, path, 1)[7]["ids"] == [expected_id]
 
 
 def test_user_embeddings_are_not_indexed_with_the_items(cluster, tmp_path):

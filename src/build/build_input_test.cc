@@ -189,8 +189,9 @@ TEST_F(BuildInputTest, TasksStartAtParquetRowGroups) {
 }
 
 TEST_F(BuildInputTest, ParquetInS3BuildsTheSameVersionAsALocalFile) {
-  pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+  pb::BuildSpec spec = MakeSpec(kL2, vectors_, MakeRowIndices(vectors_.row_count()));
   ASSERT_OK_AND_ASSIGN(const LocalBuild local, Build(spec));
+  spec.clear_ids_file();
 
   const MinioServer minio;
   ASSERT_OK_AND_ASSIGN(store_, ObjectStore::Open(minio.GetStoreOptions("root")));
@@ -208,6 +209,21 @@ TEST_F(BuildInputTest, ParquetInS3BuildsTheSameVersionAsALocalFile) {
   const auto delete_part = [&] { ASSERT_OK(store_->Delete("export/part-0300.parquet")); };
   EXPECT_THAT(Build(spec, RunAfterStage("scan", delete_part)),
               IsError(StatusCode::kFailedPrecondition, "part-0300.parquet was deleted"));
+}
+
+TEST_F(BuildInputTest, RecordsWhetherIdsAreSigned) {
+  for (const auto& [id, is_signed] :
+       {std::pair("-5", true), std::pair("5", false), std::pair("18446744073709551611", false)}) {
+    pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+    const std::string row = absl::StrCat(R"({"v": [1, 2], "id": )", id, "}");
+    spec.set_inputs(0, WriteInputFile(GetPath("a.jsonl"), row).path);
+    ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
+    EXPECT_EQ(build.manifest.has_signed_ids(), is_signed);
+    EXPECT_THAT(ReadPrimaryIds(build.manifest), testing::ElementsAre(*ParseId(id)));
+    *spec.mutable_rebuilt_manifest() = build.manifest_ref;
+    ASSERT_OK_AND_ASSIGN(const LocalBuild rebuild, Build(spec));
+    EXPECT_EQ(rebuild.manifest.has_signed_ids(), is_signed);
+  }
 }
 
 TEST_F(BuildInputTest, ReadsTheAmbiguousInputOfAVersionWithoutStoredRows) {

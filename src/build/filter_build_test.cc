@@ -41,6 +41,7 @@ class FilterBuildTest : public BuildFixture {
   pb::BuildSpec WriteInput() {
     pb::BuildSpec spec = MakeSpec(kL2, MatrixView(vectors_).SliceRows(0, 1));
     spec.set_inputs(0, GetPath("rows.jsonl").string());
+    spec.mutable_input_options()->set_use_row_index_ids(true);
     std::ofstream file(spec.inputs(0));
     for (size_t row = 0; row < kRowCount; ++row) {
       file << absl::StrFormat("{\"vector\": [%s], \"price\": %d, \"region\": %d}\n",

@@ -11,8 +11,8 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include "dataset/id_value.h"
 #include "dataset/line_cursor.h"
-#include "dataset/scalar_type.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 

@@ -116,14 +116,19 @@ absl::StatusOr<IdFile> OpenIdFile(const InputFile& file) {
   return IdFile{std::move(source), layout};
 }
 
-absl::StatusOr<std::vector<uint64_t>> ReadIdRange(const InputFile& file, const RowRange& range) {
+absl::StatusOr<std::vector<uint64_t>> ReadIdRange(const InputFile& file, const RowRange& range,
+                                                  IdRange* id_range) {
   ASSIGN_OR_RETURN(const IdFile id_file, OpenIdFile(file));
   RETURN_IF_ERROR(ValidateRowRange(range, id_file.layout.row_count));
   const size_t width = id_file.layout.scalar_type.byte_count;
   std::vector<char> bytes(range.row_count * width);
   RETURN_IF_ERROR(ReadScalars(id_file.source, id_file.layout, range.first_row * width, bytes));
   std::vector<uint64_t> ids(range.row_count);
-  DecodeIds(id_file.layout.scalar_type, bytes.data(), ids);
+  for (size_t row = 0; row < ids.size(); ++row) {
+    const absl::int128 value = DecodeIdValue(id_file.layout.scalar_type, &bytes[row * width]);
+    ids[row] = static_cast<uint64_t>(value);
+    if (id_range != nullptr) id_range->AddValue(value);
+  }
   return ids;
 }
 
@@ -147,8 +152,8 @@ absl::StatusOr<uint64_t> CountIds(const InputFile& file) {
 }
 
 absl::StatusOr<std::vector<uint64_t>> ReadIds(const InputFile& file, uint64_t first_row,
-                                              uint64_t row_count) {
-  absl::StatusOr<std::vector<uint64_t>> ids = ReadIdRange(file, {first_row, row_count});
+                                              uint64_t row_count, IdRange* id_range) {
+  absl::StatusOr<std::vector<uint64_t>> ids = ReadIdRange(file, {first_row, row_count}, id_range);
   if (!ids.ok()) return AddContext(ids.status(), file.path);
   return ids;
 }

@@ -6,27 +6,14 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/substitute.h>
 #include <arrow/filesystem/localfs.h>
-#include <arrow/util/compression.h>
 #include <arrow/util/io_util.h>
 
-#include "dataset/export_completeness.h"
+#include "dataset/input_selection.h"
 #include "dataset/table_format.h"
 #include "dataset/testing/reader_fixture.h"
 
 namespace flashvec {
 namespace {
-
-std::string CompressText(std::string_view text, arrow::Compression::type compression) {
-  const auto codec = arrow::util::Codec::Create(compression).ValueOrDie();
-  const auto* input = reinterpret_cast<const uint8_t*>(text.data());
-  std::vector<uint8_t> output(codec->MaxCompressedLen(std::ssize(text), input));
-  output.resize(*codec->Compress(std::ssize(text), input, std::ssize(output), output.data()));
-  return {output.begin(), output.end()};
-}
-
-std::string CompressWithGzip(std::string_view text) {
-  return CompressText(text, arrow::Compression::GZIP);
-}
 
 class ExportChecksTest : public ReaderFixture {
  protected:
@@ -40,17 +27,10 @@ class ExportChecksTest : public ReaderFixture {
     }
   }
 
-  absl::Status CheckPattern(std::string_view pattern) const {
+  absl::Status CheckPattern(std::string_view pattern,
+                            std::vector<std::string> exclude_globs = {}) const {
     const InputFile file = MakeLocalFile((directory_.path() / pattern).string());
-    InputListing listing(file.filesystem);
-    RETURN_IF_ERROR(listing.ExpandPattern(file.path).status());
-    RETURN_IF_ERROR(CheckNotInTable(listing));
-    RETURN_IF_ERROR(CheckExportIsComplete(listing));
-    for (const auto& skipped_file : listing.skipped_files()) {
-      RETURN_IF_ERROR(CheckHoldsNoVectors({file.filesystem, skipped_file.path()},
-                                          {.dimension = 2, .embedding_column = "v"}));
-    }
-    return absl::OkStatus();
+    return SelectInputFiles({&file, 1}, {.exclude_globs = std::move(exclude_globs)}).status();
   }
 };
 
@@ -111,33 +91,19 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"part-2.npy part-3.npy", "part 1 of"},
       {"v2_emb_0.npy v2_emb_1.npy v2_emb_3.npy", "part 2 of"},
       {"a-2027-01-00000.npy a-2027-01-00001.npy a-2027-01-00003.npy", "part 2 of"},
-      {"emb_2048_01.npy emb_2048_02.npy emb_2048_04.npy", "part 3 of"},
+      {"emb_2048_00.npy emb_2048_01.npy emb_2048_02.npy emb_2048_04.npy", "part 3 of"},
       {"data_0.npy data_1.npy data_2.npy data_9.npy", "part 3 of"},
       {"part-0.npy part-2.npy part-199.npy", "part 1 of"},
       {"part-00001.npy part-00002.npy", "part 0 of"},
-      {"c=us/part-00001.npy c=is/part-00002.npy", "part 0 of"},
       {"000001_0 000002_0", "part 0 of"},
-      {"items-00002.npy items-00003.npy", "part 1 of"},
-      {"us.parquet de.parquet.gzip", "de.parquet.gzip: compressed"},
-      {"us.parquet de.jsonl.ZSTD", "de.jsonl.ZSTD: compressed"},
-      {"us.parquet de.json.gz", "de.json.gz looks like part of the export"},
-      {"us.parquet de.json.xz", "de.json.xz looks like part of the export"},
+      {"items-shard-2.npy items-shard-3.npy", "part 1 of"},
       {"000000_0 000002_0", "part 1 of"},
       {"x/0.npy x/1.npy x/2.npy y/0.npy y/2.npy", "y/* is missing"},
-      {"x=1/part-0.npy x=1/part-2.npy x=2/part-0.npy x=2/part-1.npy", "x=1/part-* is missing"},
-      {"x=1/part-00000.npy x=1/.part-00001.npy.crc x=2/part-00001.npy",
-       "part 1 has no vector file"},
-      {"e0.npy .e1.npy.Xy3abc", "part 1 has no vector file"},
-      {"part-0.parquet .part-1.parquet.crc _SUCCESS", "part 1 has no vector file"},
+      {"x=1/part-00000.npy x=1/.part-00001.npy.crc x=2/part-00001.npy", "x=1/part-00001.npy is"},
+      {"e0.npy .e1.npy.Xy3abc", "Xy3abc is a temporary file"},
+      {"part-0.parquet .part-1.parquet.crc _SUCCESS", "part-1.parquet is missing"},
       {"x=1/part-0.parquet x=2/.part-0.parquet.Ab3xYz", "Ab3xYz is a temporary file"},
       {"us/part-0.parquet za/.part-0.parquet.Ab3xYz", "Ab3xYz is a temporary file"},
-      {"a.jsonl a.jsonl.2.gz", "a.jsonl.2.gz looks like part of the export"},
-      {"a.jsonl a.jsonl.2.zst", "a.jsonl.2.zst looks like part of the export"},
-      {"a.json a.json-20270108.gz", "a.json-20270108.gz looks like part of the export"},
-      {"e0.npy e1.csv", "e1.csv"},
-      {"a.npy b.npy.tmp", "b.npy.tmp is a temporary file"},
-      {"a.parquet b.orc", "b.orc looks like part of the export"},
-      {"x/part-0.parquet y/part-0.csv", "part-0.csv looks like part of the export"},
   };
   for (const auto& [names, message] : exports) {
     WriteExport(names);
@@ -152,9 +118,8 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
 TEST_F(ExportChecksTest, RefusesAFileThatExistsOnlyUnderADerivedName) {
   for (const char* name :
        {".data_0.parquet.Ab3xYz", ".items.npy.qwerty", ".000000_0.Ab3xYz", ".part-00000.Ab3xYz",
-        ".20270108_101500_00007_abcde_f3.Ab3xYz", ".~tmp~/part-0.parquet", ".rsync-partial/b.npy",
-        "_tmp/x=1/b.npy", "b.parquet.6eF0b5dA", "b.parquet.3f9a.partial", ".b.parquet.tmp",
-        ".tmp-b.parquet", ".part-00000.npy.crc"}) {
+        ".20270108_101500_00007_abcde_f3.Ab3xYz", "b.parquet.6eF0b5dA", "b.parquet.3f9a.partial",
+        ".b.parquet.tmp", ".part-00000.npy.crc"}) {
     WriteExport(absl::StrCat("us/000000_0 us/part-00000.npy za/", name, " _SUCCESS"));
     for (const char* pattern : {"export", "export/", "export/*/*", "export/**/*", "ex*"}) {
       EXPECT_THAT(CheckPattern(pattern), IsInvalid(name)) << pattern;
@@ -164,16 +129,17 @@ TEST_F(ExportChecksTest, RefusesAFileThatExistsOnlyUnderADerivedName) {
   WriteExport("items_us.npy .items_za.npy.Ab3xYz users.npy");
   EXPECT_THAT(CheckPattern("export/items*.npy"), IsInvalid("is a temporary file"));
   EXPECT_OK(CheckPattern("export/users*.npy"));
+  WriteExport("a.npy .~tmp~/b.npy _SUCCESS");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid(".~tmp~ is a temporary directory"));
   WriteExport("us.npy us.npy.md5 za.npy.md5");
   EXPECT_THAT(CheckPattern("export"), IsInvalid("za.npy is missing"));
 }
 
 TEST_F(ExportChecksTest, IgnoresFilesThatAreRenamedOrHiddenOnPurpose) {
   for (const char* name :
-       {"_b.npy", ".b.npy", "._b.npy", "b.npy.bak", "b.npy.backup", "b.npy~", ".b.npy.old",
-        ".b.jsonl.swp", ".a.npy.Ab3xYz", ".tmp.a.npy", ".~tmp~/a.npy", "_old/b.npy", ".tmp/log.txt",
-        ".ipynb_checkpoints/b-checkpoint.jsonl", "_templates/b.jsonl", "._SUCCESS.crc",
-        ".part-00000-0a1b2c3d-c000.snappy.parquet.crc"}) {
+       {"_b.npy", ".b.npy", "._b.npy", ".b.npy.old", ".b.jsonl.swp", ".a.npy.Ab3xYz", ".tmp.a.npy",
+        "_old/b.npy", ".tmp/log.txt", ".ipynb_checkpoints/b-checkpoint.jsonl", "_templates/b.jsonl",
+        "._SUCCESS.crc", ".part-00000-0a1b2c3d-c000.snappy.parquet.crc"}) {
     WriteExport(absl::StrCat("a.npy ", name));
     EXPECT_EQ(CheckPattern("export"), absl::OkStatus()) << name;
   }
@@ -181,25 +147,6 @@ TEST_F(ExportChecksTest, IgnoresFilesThatAreRenamedOrHiddenOnPurpose) {
   std::filesystem::last_write_time(
       directory_.path() / "export/day=1/.part-00000.npy.crc",
       std::filesystem::file_time_type::clock::now() - std::chrono::hours(24));
-  EXPECT_OK(CheckPattern("export"));
-}
-
-TEST_F(ExportChecksTest, CountsThePartsOfEachAppendedJob) {
-  const std::string first_job =
-      "part-00000-0a1b2c3d.npy part-00001-0a1b2c3d.npy part-00002-0a1b2c3d.npy ";
-  const std::pair<const char*, const char*> second_jobs[] = {
-      {"part-00000-ffee0011.npy part-00002-ffee0011.npy", "part 1 of"},
-      {"part-00001-ffee0011.npy", "part 0 of"},
-      {"part-00000-ffee0011.npy .part-00001-ffee0011.npy.crc _SUCCESS", "ffee0011.npy.crc"},
-      {".part-00000-ffee0011.npy.crc _SUCCESS", "ffee0011.npy.crc"},
-  };
-  for (const auto& [names, message] : second_jobs) {
-    WriteExport(first_job + names);
-    EXPECT_THAT(CheckPattern("export"), IsInvalid(message)) << names;
-  }
-  WriteExport(first_job + "part-00000-ffee0011.npy");
-  EXPECT_OK(CheckPattern("export"));
-  WriteExport("part-00000-0a1b2c3d.npy part-00001-1b2c3d4e.npy part-00000-2c3d4e5f.npy");
   EXPECT_OK(CheckPattern("export"));
 }
 
@@ -217,6 +164,7 @@ TEST_F(ExportChecksTest, RefusesAnExportWithoutAFileThatItsManifestLists) {
     EXPECT_THAT(CheckPattern("export"), IsInvalid("x=%3A/part-0.npy is missing"));
     EXPECT_OK(CheckPattern("export/x=1"));
     WriteFile("export/x=%3A/part-0.npy", "");
+    EXPECT_OK(CheckPattern("export", {"x=%3A"}));
     EXPECT_OK(CheckPattern("export"));
     WriteExport("renamed.npy");
     WriteFile(absl::StrCat("export/", name), text);
@@ -232,29 +180,6 @@ TEST_F(ExportChecksTest, RefusesTheFilesOfFailedAndOverwrittenDatabricksJobs) {
   EXPECT_THAT(CheckPattern("export"), IsInvalid("_committed_2 has removed"));
   std::filesystem::remove(directory_.path() / "export/part-00000-tid-1-a.npy");
   EXPECT_OK(CheckPattern("export"));
-}
-
-TEST_F(ExportChecksTest, RefusesToSkipExtensionlessVectorsAfterAByteOrderMarkOrInAnArray) {
-  for (const char* text :
-       {"\xef\xbb\xbf{\"v\": [1, 2]}", R"([{"v": [1, 2]}])", "{}\r{\"v\": [1, 2]}"}) {
-    EXPECT_THAT(CheckHoldsNoVectors(WriteFile("feed", text), {.dimension = 2}),
-                IsInvalid("looks like part of the export"));
-  }
-}
-
-TEST_F(ExportChecksTest, SkipsJsonStatisticsAndShapes) {
-  for (const char* text : {"{\n\"mean\": [1, 2, 3]\n}", R"({"v": [1200, 3]})"}) {
-    EXPECT_OK(
-        CheckHoldsNoVectors(WriteFile("a.json", text), {.dimension = 3, .embedding_column = "v"}));
-  }
-}
-
-TEST_F(ExportChecksTest, SkipsOneLineOfStatisticsButNotManyRowsOfThatName) {
-  const std::string line = "{\"mean\": [0.5, 2, 3], \"std\": [0.5, 1, 1]}\n";
-  EXPECT_OK(CheckHoldsNoVectors(WriteFile("a.json", line), {.dimension = 3}));
-  EXPECT_THAT(CheckHoldsNoVectors(WriteFile("a.json", absl::StrJoin(std::vector(9, line), "")),
-                                  {.dimension = 3}),
-              IsInvalid("looks like part"));
 }
 
 TEST_F(ExportChecksTest, FindsTheFilesOfAManifestInSubdirectoriesOfAnyName) {
@@ -305,45 +230,6 @@ TEST_F(ExportChecksTest, FindsTheFilesOfAManifestThatHaveDifferentPrefixes) {
   }
 }
 
-TEST_F(ExportChecksTest, SkipsRotatedOrCompressedJsonOnlyIfItHasNoVectors) {
-  const std::pair<const char*, std::string> exports[] = {
-      {"a.jsonl", "a.jsonl.1"},
-      {"a.jsonl", "a.jsonl.2.gz"},
-      {"a.ndjson", "a.ndjson.2027-01-07_23"},
-      {"a.json", "a.json-20270108.gz"},
-      {"a.jsonl", "a.jsonl.2027-01-08T10:00Z"},
-      {"a.jsonl config.json", "config.json.1"},
-      {"a.jsonl config.json", "config.json.2.gz"},
-      {"a.jsonl", "metrics.jsonl.1"},
-      {"a.parquet", "config.json.1"},
-      {"a.parquet", "config.json.gz"},
-  };
-  for (const auto& [names, name] : exports) {
-    const auto check_with_text = [&](const std::string& text) {
-      WriteExport(names);
-      WriteFile("export/" + name, name.ends_with(".gz") ? CompressWithGzip(text) : text);
-      return CheckPattern("export");
-    };
-    for (const char* text : {"", "{\n\"layers\": [8, 4, 2]\n}\n"}) {
-      EXPECT_EQ(check_with_text(text), absl::OkStatus()) << name;
-    }
-    EXPECT_THAT(check_with_text("{}\n{\"v\": [1, 2]}\n"), IsInvalid(name + " looks like part"));
-  }
-}
-
-TEST_F(ExportChecksTest, RefusesRotatedOrCompressedJsonThatIsMalformedOrHasNestedVectors) {
-  for (const std::string& text : std::vector<std::string>{
-           std::string(9, '\0') + R"({"v": [1, 2]})", R"({"v": {"0": [1, 2]}})",
-           "{\n\"v\": [1, 2]\n}\n{\n}", "{\"v\": [1, 2], \"t\": \"\xe9\"}",
-           "{\"v\": \"AAAA\"}\n{\"v\": \"AAAB\"}"}) {
-    WriteExport("a.jsonl a.jsonl.1 b.json");
-    for (const std::string name : {"b.json.gz", "a.jsonl.1.gz", "a.jsonl.1"}) {
-      WriteFile("export/" + name, name.ends_with(".gz") ? CompressWithGzip(text) : text);
-      EXPECT_THAT(CheckPattern("export"), IsInvalid(name + " looks like part")) << text;
-    }
-  }
-}
-
 TEST_F(ExportChecksTest, FindsALostFileOfAGlobUnderTheSecondPrefixOfAManifest) {
   WriteExport("c=us/part-0.npy");
   WriteFile("export/_SUCCESS", R"({"filenames": ["/x/c=us/part-0.npy", "/y/c=de/part-0.npy"]})");
@@ -360,131 +246,18 @@ TEST_F(ExportChecksTest, RemovesNoPrefixFromARelativePathIntoAnExistingDirectory
   EXPECT_THAT(CheckPattern("export"), IsInvalid("late/part-1.npy is missing"));
 }
 
-TEST_F(ExportChecksTest, RefusesCompressedJsonThatCannotBeInspectedWhole) {
-  const std::string long_file = CompressWithGzip(std::string(5 << 20, '\n'));
-  for (const std::string& bytes : {long_file, long_file.substr(0, 100),
-                                   CompressWithGzip("{}\n") + CompressWithGzip(R"({"v": [1]})")}) {
-    WriteExport("a.json");
-    WriteFile("export/a.json", "{}");
-    WriteFile("export/a.json.gz", bytes);
-    EXPECT_THAT(CheckPattern("export"), IsInvalid("a.json.gz"));
-    WriteFile("export/a.json.gz", CompressWithGzip("{}"));
-    EXPECT_OK(CheckPattern("export"));
-    WriteFile("export/b.json.gz", bytes);
-    EXPECT_THAT(CheckPattern("export"), IsInvalid("b.json.gz looks like part"));
-  }
-}
-
-TEST_F(ExportChecksTest, SkipsACompressedCopyOnlyIfItsOriginalHasAllOfItsRows) {
-  // The difference is beyond the first block that is compared.
-  const std::string first_row = R"({"v": [1, 2]})" + std::string(5 << 20, '\n');
-  const std::string rows = first_row + "{\"v\": [3, 4]}\n";
-  const std::pair<std::string, std::string> copies[] = {
-      {".gz", CompressWithGzip(first_row) + CompressWithGzip(rows.substr(first_row.size()))},
-      {".zst", CompressText(rows, arrow::Compression::ZSTD)}};
-  for (const std::string name : {"a.json", "a.jsonl", "a.fvecs", "000000_0"}) {
-    for (const auto& [extension, bytes] : copies) {
-      const std::string compressed_name = name + extension;
-      const auto check_with_original = [&](const std::string& text) {
-        WriteExport(name);
-        WriteFile("export/" + name, text);
-        WriteFile("export/" + compressed_name, bytes);
-        return CheckPattern("export");
-      };
-      EXPECT_OK(check_with_original(rows));
-      EXPECT_OK(check_with_original(rows + "{\"v\": [5, 6]}\n"));
-      for (const std::string& text : {std::string(), first_row, first_row + "{\"v\": [5, 6]}\n"}) {
-        EXPECT_THAT(check_with_original(text), IsInvalid(compressed_name));
-      }
-    }
-  }
-}
-
-TEST_F(ExportChecksTest, RefusesAMalformedArchiveAndOneWithoutACodec) {
-  const std::string padding(40, '\xff');
-  for (const std::string name : {"a.jsonl.xz", "a.jsonl.zip", "a.jsonl.7z", "b.zip"}) {
-    for (const std::string& bytes : {std::string(), padding + "\4YZ", "PK\5\6" + padding,
-                                     "PK\6\7" + padding.substr(24) + "PK\5\6"}) {
-      WriteExport("a.jsonl");
-      WriteFile("export/" + name, bytes);
-      EXPECT_THAT(CheckPattern("export"), IsInvalid(name + " looks like part"));
-    }
-  }
-}
-
-TEST_F(ExportChecksTest, InspectsCompressedJsonThatDiffersFromItsOriginal) {
-  WriteExport("a.parquet");
-  WriteFile("export/b.json", R"({"v": [1)");
-  WriteFile("export/b.json.gz", CompressWithGzip(R"({"v": [1, 2]})"));
-  EXPECT_THAT(CheckPattern("export"), IsInvalid("b.json.gz"));
-  WriteFile("export/b.json.gz", CompressWithGzip(R"({"epochs": 3})"));
-  EXPECT_OK(CheckPattern("export"));
-}
-
-TEST_F(ExportChecksTest, RefusesToSkipJsonWithVectorsInStrings) {
-  const auto check_file = [&](std::string_view name, std::string_view text) {
-    return CheckHoldsNoVectors(WriteFile(name, text), {.dimension = 3, .embedding_column = "v"});
-  };
-  for (const char* name : {"b.json.1", "b.jsonl.1", "b.json", "feed"}) {
-    for (const char* value : {R"("[1, 2.5, -3e-2]")", R"("[1.  2.\n 3.]")", R"("1;2;3")",
-                              R"(["1", "2", "3"])", R"("AACAPwAAAEAAAEBA")"}) {
-      for (const std::string& text : {absl::Substitute(R"({"id": 1, "v": $0})", value),
-                                      absl::Substitute("[\n{\"v\": $0},\n{\"v\": $0}\n]", value)}) {
-        EXPECT_THAT(check_file(name, text), IsInvalid("looks like part")) << name << text;
-      }
-    }
-    for (const char* text :
-         {R"({"v": "text-embedding-3-small"})", R"({"v": "word2vec"})",
-          R"({"v": "SentenceTransformers"})", R"({"v": "float32[3]"})", R"x({"v": "(1200, 3)"})x",
-          R"({"v": {"size": 3, "revision": "0a1b2c3d0a1b2c3d"}})"}) {
-      EXPECT_EQ(check_file(name, text), absl::OkStatus()) << name << text;
-    }
-  }
-  for (const char* text :
-       {R"({"data": [{"v": "AACAPwAAAEAAAEBA"}]})", R"([{"v": "?"}, {"v": "?"}])",
-        R"({"v": {"0": "AACAPwAAAEAAAEBA"}})", R"({"17": "[1.5, 2, 3]"})"}) {
-    EXPECT_THAT(check_file("b.json.1", text), IsInvalid("looks like part")) << text;
-  }
-}
-
-TEST_F(ExportChecksTest, RefusesToSkipALongOrTruncatedArrayOfRows) {
-  const std::string row = "{\"tags\": {},\n\"v\": [1.5, 2]}";
-  for (const std::string& text : {absl::StrCat("[", row, ",", std::string(5 << 20, ' '), row, "]"),
-                                  absl::StrCat("[", row, ",", row, ", {")}) {
-    EXPECT_THAT(CheckHoldsNoVectors(WriteFile("b.json", text), {.dimension = 2}),
-                IsInvalid("looks like part"));
-    EXPECT_OK(CheckHoldsNoVectors(WriteFile("b.json", text), {.dimension = 3}));
-  }
-}
-
-TEST_F(ExportChecksTest, RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemMayLackIt) {
-  const auto check_parts = [&](std::initializer_list<std::string_view> names) {
-    const std::string suffix = "-0a1b2c3d-4e5f.c000.snappy.parquet";
-    WriteExport(absl::StrJoin(names, suffix + " ") + suffix);
-    return CheckPattern("export");
-  };
-  EXPECT_THAT(check_parts({"c=us/part-00001", "c=us/part-00002", "c=is/part-00002"}),
-              IsInvalid("part 0 of"));
-  EXPECT_THAT(check_parts({"c=us/part-00001", "c=is/part-00003"}), IsInvalid("part 2 of"));
-  EXPECT_OK(check_parts({"c=us/part-00003", "c=is/part-00008"}));
-  EXPECT_OK(check_parts({"c=us/part-00001", "c=is/part-00002", "c=za/part-00002"}));
-  std::filesystem::create_directory(directory_.path() / "export/c=de");
-  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 0 of"));
-}
-
 TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
   WriteExport("shard-0-of-3/x/a.npy shard-1-of-3/x/a.npy");
   for (const char* pattern : {"export", "export/*/x/*.npy"}) {
     EXPECT_THAT(CheckPattern(pattern), IsInvalid("has 2 of 3 parts")) << pattern;
   }
-  WriteFile("export/shard-2-of-3/worker.log", "");
-  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 2 has no vector file"));
+  WriteFile("export/shard-2-of-3/x/_SUCCESS", "");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 2 is missing"));
   WriteFile("export/shard-2-of-3/x/a.npy", "");
   for (const char* pattern : {"export", "export/shard-[02]-*", "export/shard-1-of-3"}) {
     EXPECT_EQ(CheckPattern(pattern), absl::OkStatus()) << pattern;
   }
-  WriteExport(
-      "office_0/a.npy office_1/a.npy office_3/a.npy week-1-of-2027/a.npy c=part-1-of-2/a.npy");
+  WriteExport("office_0/a.npy office_1/a.npy office_3/a.npy");
   EXPECT_OK(CheckPattern("export"));
 }
 
@@ -498,31 +271,10 @@ TEST_F(ExportChecksTest, CountsDirectoriesOfAnyNameThatStateThePartCount) {
   }
 }
 
-TEST_F(ExportChecksTest, RefusesAShardDirectoryWithAMarkerAndNoVectorFile) {
-  for (const char* names : {
-           "shard-1-of-2/a.npy shard-2-of-2/_SUCCESS",
-           "shard-1-of-2/a.npy shard-2-of-2/_SUCCESS shard-2-of-2/stats.json",
-           "shard-1-of-2/x=1/a.npy shard-2-of-2/_SUCCESS shard-2-of-2/logs/worker.log",
-           "shard-0/a.npy shard-1/_SUCCESS",
-           "shard=0/a.npy shard=1/_SUCCESS",
-           "shard_id=0/a.npy shard_id=1/_SUCCESS",
-           "shard-0.parquet/a.npy shard-1.parquet/_SUCCESS",
-           "chunk-0/a.npy chunk-1/_SUCCESS",
-           "rank0/a.npy rank1/_SUCCESS",
-       }) {
-    WriteExport(names);
-    EXPECT_THAT(CheckPattern("export"), IsInvalid("has _SUCCESS but no vector file")) << names;
-  }
-  for (const char* name : {"x=1/_SUCCESS", "stats.json"}) {
-    WriteExport(absl::StrCat("shard-1-of-2/x=1/a.npy shard-2-of-2/", name));
-    EXPECT_THAT(CheckPattern("export"), IsInvalid("part 2 has no vector file")) << name;
-  }
-}
-
 TEST_F(ExportChecksTest, AcceptsEmptyPartFilesEmptyPartitionsAndUnselectedShards) {
   for (const char* names : {
            "hour=1/a.npy hour=2/_SUCCESS",
-           "x/a.npy logs/shard-0/_SUCCESS logs/shard-0/metrics.csv",
+           "x/a.npy logs/shard-0/_SUCCESS",
            "shard-1-of-2/a.npy shard-2-of-2/part-00000.parquet shard-2-of-2/_SUCCESS",
        }) {
     WriteExport(names);
@@ -531,16 +283,7 @@ TEST_F(ExportChecksTest, AcceptsEmptyPartFilesEmptyPartitionsAndUnselectedShards
   }
 }
 
-TEST_F(ExportChecksTest, RefusesToIgnoreThePartitionsOfAColumnThatStartsWithAnUnderscore) {
-  WriteExport("day=1/a.npy day=2/_bucket=1/a.npy");
-  EXPECT_THAT(CheckPattern("export"), IsInvalid("_bucket=1 looks like a partition"));
-  EXPECT_OK(CheckPattern("export/day=1"));
-  EXPECT_OK(CheckPattern("export/day=2/_*"));
-  WriteExport("_day=1/a.npy day=2/a.npy");
-  EXPECT_OK(CheckPattern("export"));
-}
-
-TEST_F(ExportChecksTest, FindsAGapAmongHexadecimalParts) {
+TEST_F(ExportChecksTest, AcceptsHexadecimalPartNumbers) {
   std::vector<std::string> names;
   for (int number = 0; number < 180; ++number) {
     names.push_back(absl::StrFormat("c=us/%08x.parquet", number));
@@ -550,16 +293,11 @@ TEST_F(ExportChecksTest, FindsAGapAmongHexadecimalParts) {
   WriteExport(absl::StrJoin(names, " "));
   EXPECT_OK(CheckPattern("export"));
   EXPECT_OK(CheckPattern("export/c=us/*[0-9].parquet"));
-  for (const std::string stem : {"000000a0", "00000010", "0000000c", "00000000"}) {
-    std::filesystem::remove(directory_.path() / "export/c=us" / (stem + ".parquet"));
-    EXPECT_THAT(CheckPattern("export"), IsInvalid("part " + stem + " of"));
-  }
 }
 
 TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {
   for (const char* names : {
            "category_1.npy category_2.npy category_7.npy",
-           "items-store-0.npy items-store-1.npy items-store-40.npy",
            ("c=us/7_000000_000000-0.npy c=us/7_000001_000000-0.npy c=us/7_000002_000000-0.npy "
             "c=is/7_000000_000000-0.npy c=is/7_000002_000000-0.npy"),
            "c=us/rank0.npy c=us/rank1.npy c=us/rank2.npy c=is/rank0.npy c=is/rank2.npy",
@@ -582,22 +320,21 @@ TEST_F(ExportChecksTest, IgnoresTheSuccessMarkerOfAnEarlierJob) {
 
 TEST_F(ExportChecksTest, AcceptsCompleteExportsAndTheirSubsets) {
   for (const char* names : {
-           "a.npy README.md labels.csv metadata/model.metadata.json",
+           "a.npy README.md",
            "a.npy _temporary/0/a.npy _SUCCESS",
-           "a.npy config.json config.json.1",
            "part-00000.parquet part-00002.parquet _SUCCESS",
            "x=1/part-0.parquet x=2/part-3.parquet _SUCCESS",
            "x=1/part-00000.npy x=1/part-00002.npy x=2/part-00000.npy x=2/part-00001.npy",
            "x=1/part.0.npy x=1/part.2.npy x=2/part.0.npy x=2/part.1.npy",
            "x/0-of-3.npy y/1-of-3.npy x/2-of-3.npy",
            "1-of-2.npy 2-of-2.npy",
-           "part-0.npy part-0.npy.md5 part-0.txt .part-0.npy.crc ._part-0.npy",
+           "part-0.npy part-0.npy.md5 .part-0.npy.crc ._part-0.npy",
            "part-0000.npy part-0100.npy part-0200.npy",
            "2027-01-01.npy 2027-01-02.npy 2027-01-04.npy 20270101.npy 20270104.npy",
            "0a1f.parquet 1b2e.parquet 3c4d.parquet",
            "category_3.npy category_7.npy",
            "000000_0 000001_0 20270108_120000_00012_abcde.parquet",
-           "category_1.npy category_7.npy notes.txt.gz",
+           "category_1.npy category_7.npy",
            "20270101_00.npy 20270101_06.npy 20270101_12.npy",
            "part-1.npy part-2.npy items-00001.npy items-00002.npy",
            "0-of-3.npy 1-of-3.npy 2-of-3.npy",
@@ -606,6 +343,9 @@ TEST_F(ExportChecksTest, AcceptsCompleteExportsAndTheirSubsets) {
     EXPECT_EQ(CheckPattern("export"), absl::OkStatus()) << names;
   }
   EXPECT_EQ(CheckPattern("export/[02]-*"), absl::OkStatus());
+  EXPECT_OK(CheckPattern("export", {"1-*"}));
+  WriteExport("a.npy metadata/model.metadata.json");
+  EXPECT_OK(CheckPattern("export", {"metadata"}));
 }
 
 }  // namespace

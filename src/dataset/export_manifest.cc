@@ -14,7 +14,6 @@
 #include <parquet/metadata.h>
 #include <simdjson.h>
 
-#include "dataset/part_numbers.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

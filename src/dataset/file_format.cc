@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 #include <utility>
 
 #include <absl/strings/match.h>
@@ -30,18 +31,9 @@ absl::StatusOr<FileFormat> GetFileFormat(std::string_view path) {
   for (const auto& [extension, format] : kFormatsByExtension) {
     if (absl::EndsWithIgnoreCase(path, extension)) return format;
   }
-  return absl::InvalidArgumentError(absl::StrCat("unsupported file extension; expected one of ",
-                                                 absl::StrJoin(ListFormatExtensions(), " ")));
-}
-
-std::vector<std::string_view> ListFormatExtensions() {
-  std::vector<std::string_view> extensions;
-  for (const auto& [extension, format] : kFormatsByExtension) extensions.push_back(extension);
-  return extensions;
-}
-
-bool CanHoldVectors(std::string_view path) {
-  return !HasExtension(path) || GetFileFormat(path).ok();
+  return absl::InvalidArgumentError(
+      absl::StrCat("unsupported file extension; expected one of ",
+                   absl::StrJoin(kFormatsByExtension | std::views::keys, " ")));
 }
 
 bool HasExtension(std::string_view path) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string_view>
-#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -23,12 +22,6 @@ enum class FileFormat {
 
 // Looks only at the extension of `path`, in any letter case. The error lists the supported ones.
 absl::StatusOr<FileFormat> GetFileFormat(std::string_view path);
-
-// Returns the extensions that GetFileFormat accepts, in lower case.
-std::vector<std::string_view> ListFormatExtensions();
-
-// Whether `path` has one of those extensions, or none.
-bool CanHoldVectors(std::string_view path);
 
 // Spark's file counter, as in part-00000.c000, is not an extension.
 bool HasExtension(std::string_view path);

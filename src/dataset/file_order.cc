@@ -5,13 +5,21 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_format.h>
 
-#include "dataset/part_numbers.h"
-
 namespace flashvec {
 namespace {
 
 constexpr char kDigits[] = "0123456789";
 constexpr size_t kPaddedDigitCount = 20;
+
+// Polars names its parts 00000009.parquet, 0000000a.parquet and so on. Returns the digits of such a
+// file name, which may also be decimal, and an empty string for another name.
+std::string_view GetHexadecimalStem(std::string_view name) {
+  const std::string_view stem = name.substr(0, name.find('.'));
+  // Unlike a hash or a date, a counter has leading zeros.
+  const bool is_counter = stem.size() == 8 && stem.starts_with("000") &&
+                          std::ranges::all_of(stem, absl::ascii_isxdigit);
+  return is_counter ? stem : "";
+}
 
 // Most locales, and so the globs of most shells, ignore punctuation and letter case.
 std::string MakeCollationKey(std::string_view path) {

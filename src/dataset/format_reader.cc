@@ -1,7 +1,6 @@
 #include "dataset/format_reader.h"
 
 #include <algorithm>
-#include <cmath>
 #include <regex>
 
 #include <absl/log/check.h>
@@ -136,21 +135,6 @@ void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<
   }
 }
 
-void FloatIdSample::AddValue(uint64_t row, double value) {
-  if (IsComplete()) return;
-  has_null_ |= std::isnan(value) || row != value_count_;
-  if (std::isnan(value)) return;
-  has_fraction_ = value != std::trunc(value);
-  distinct_values_.insert(value);
-  ++value_count_;
-}
-
-bool FloatIdSample::CanHoldIds() const {
-  const size_t min_distinct_percent = has_null_ ? 50 : 90;
-  return !has_fraction_ && distinct_values_.size() > 1 &&
-         distinct_values_.size() * 100 >= value_count_ * min_distinct_percent;
-}
-
 std::string DescribeQueryColumnConflict(std::string_view name, std::string_view other_name) {
   return absl::StrFormat(
       "the queries could be in '%s' or '%s', since --embedding-column names the column of the "
@@ -208,14 +192,13 @@ absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription>
   }
 
   ColumnSelection selection{embeddings[0]};
-  if (options.ignores_ids) return selection;
-  ASSIGN_OR_RETURN(selection.id_index, FindIdColumn(columns, options.id_column));
-  if (selection.id_index) return selection;
-  for (const ColumnDescription& column : columns) {
-    if (std::ranges::count(options.attribute_columns, column.name) > 0) continue;
-    // pandas converts an integer column with a missing value to floating point.
-    const bool is_candidate = column.can_hold_ids || absl::EndsWithIgnoreCase(column.name, "id");
-    if (is_candidate && !column.is_number_list) selection.id_candidates.push_back(column.name);
+  if (!options.ignores_ids) {
+    ASSIGN_OR_RETURN(selection.id_index, FindIdColumn(columns, options.id_column));
+  }
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (i != selection.embedding_index && i != selection.id_index && !columns[i].is_row_counter) {
+      selection.other_columns.push_back(columns[i].name);
+    }
   }
   return selection;
 }

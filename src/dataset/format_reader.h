@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -62,32 +61,13 @@ struct ColumnDescription {
   bool is_number_list = false;
   // False for types that identify nothing, such as booleans, times and fractions.
   bool can_hold_ids = false;
+  // True for an unnamed pandas index with a step of 1, which the writer did not store as a column.
+  bool is_row_counter = false;
   // False for a number, a boolean or a time. Text, bytes, nested values and nulls may stand for a
   // vector.
   bool can_encode_vector = false;
   // Whether it has a list at any depth that could be an embedding.
   bool contains_vector = false;
-};
-
-// The number of non-null values by which a column is judged.
-inline constexpr size_t kColumnSampleSize = 256;
-
-// The first non-null values of a floating-point column, to which pandas converts an integer column
-// with a null.
-class FloatIdSample {
- public:
-  // `row` increases. NaN and omitted rows are nulls.
-  void AddValue(uint64_t row, double value);
-  // Whether AddValue ignores further values.
-  bool IsComplete() const { return has_fraction_ || value_count_ == kColumnSampleSize; }
-  // True for whole numbers of which nine tenths are distinct, or half in a column with a null.
-  bool CanHoldIds() const;
-
- private:
-  std::set<double> distinct_values_;
-  size_t value_count_ = 0;
-  bool has_null_ = false;
-  bool has_fraction_ = false;
 };
 
 // The advice for a query log with vectors of one dimension in two columns.
@@ -100,7 +80,7 @@ struct ColumnSelection {
   size_t embedding_index = 0;
   std::optional<size_t> id_index;
   // See VectorSchema.
-  std::vector<std::string> id_candidates;
+  std::vector<std::string> other_columns;
 };
 
 // INVALID_ARGUMENT with `problem` and the names of `columns`.

@@ -12,8 +12,8 @@
 #include "dataset/csv_reader.h"
 #include "dataset/format_reader.h"
 #include "dataset/id_reader.h"
+#include "dataset/id_value.h"
 #include "dataset/parquet_table.h"
-#include "dataset/scalar_type.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -56,7 +56,7 @@ absl::StatusOr<IdColumnSelection> SelectIdColumn(std::span<const ColumnDescripti
   return MakeColumnError(columns, "no column is named 'id', so set --id-column");
 }
 
-absl::Status CheckRowCounter(const absl::StatusOr<uint64_t>& value, uint64_t row,
+absl::Status CheckRowCounter(const absl::StatusOr<absl::int128>& value, uint64_t row,
                              std::span<const ColumnDescription> columns) {
   if (value.ok() && *value == row) return absl::OkStatus();
   return MakeColumnError(
@@ -88,21 +88,20 @@ absl::StatusOr<Ids> ReadParquetIds(const ByteSource& source, const IdListOptions
   RETURN_IF_ERROR(CheckIdCount(table.row_count(), options));
   Ids ids(table.row_count());
   if (ids.empty()) return ids;
-  std::vector<ColumnDescription> columns = table.DescribeColumns();
-  // pandas also stores consecutive ids as a range, which may start at 0.
-  if (table.range_index()) columns.back().can_hold_ids = true;
+  const std::vector<ColumnDescription> columns = table.DescribeColumns();
   ASSIGN_OR_RETURN(const IdColumnSelection selection, SelectIdColumn(columns, options));
   if (selection.row_counter_index) {
     ParquetTable counter;
     RETURN_IF_ERROR(counter.Open(source));
     RETURN_IF_ERROR(counter.SelectIdColumn(*selection.row_counter_index));
     for (size_t row = 0; row < ids.size(); ++row) {
-      RETURN_IF_ERROR(CheckRowCounter(counter.ReadId(row), row, columns));
+      RETURN_IF_ERROR(CheckRowCounter(counter.ReadIdValue(row, IdSyntax::kAny), row, columns));
     }
   }
   RETURN_IF_ERROR(table.SelectIdColumn(selection.id_index));
   for (size_t row = 0; row < ids.size(); ++row) {
-    ASSIGN_OR_RETURN(ids[row], table.ReadId(row));
+    ASSIGN_OR_RETURN(const absl::int128 value, table.ReadIdValue(row, IdSyntax::kAny));
+    ids[row] = static_cast<uint64_t>(value);
   }
   return ids;
 }
@@ -181,7 +180,8 @@ absl::StatusOr<Ids> ReadTextIds(std::string_view path, const ByteSource& source,
     }
     // A trailing delimiter also makes an unnamed column, of empty fields.
     if (const auto index = selection.row_counter_index; index && !fields[*index].empty()) {
-      RETURN_IF_ERROR(CheckRowCounter(ParseId(fields[*index]), ids.size(), columns));
+      RETURN_IF_ERROR(
+          CheckRowCounter(ParseIdValue(fields[*index], IdSyntax::kAny), ids.size(), columns));
     }
     ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(fields[selection.id_index]));
     return CheckIdCount(ids.size(), options);

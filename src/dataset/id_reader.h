@@ -5,6 +5,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "dataset/id_value.h"
 #include "dataset/input_file.h"
 
 namespace flashvec {
@@ -15,7 +16,8 @@ namespace flashvec {
 
 absl::StatusOr<uint64_t> CountIds(const InputFile& file);
 
+// Extends `id_range` unless it is null.
 absl::StatusOr<std::vector<uint64_t>> ReadIds(const InputFile& file, uint64_t first_row,
-                                              uint64_t row_count);
+                                              uint64_t row_count, IdRange* id_range = nullptr);
 
 }  // namespace flashvec

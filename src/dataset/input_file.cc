@@ -1,7 +1,10 @@
 #include "dataset/input_file.h"
 
+#include <sys/stat.h>
+
 #include <filesystem>
 
+#include <absl/strings/str_cat.h>
 #include <arrow/filesystem/localfs.h>
 
 namespace flashvec {
@@ -9,6 +12,18 @@ namespace flashvec {
 InputFile MakeLocalFile(std::string_view path) {
   return {std::make_shared<arrow::fs::LocalFileSystem>(),
           (std::filesystem::current_path() / path).string()};
+}
+
+std::string GetFileIdentity(const std::string& path) {
+  struct stat status{};
+  if (!path.starts_with('/') || stat(path.c_str(), &status) != 0) return path;
+  // Some network filesystems, which have no hard links, repeat inode numbers.
+  if (S_ISREG(status.st_mode) && status.st_nlink > 1) {
+    return absl::StrCat(status.st_dev, ":", status.st_ino);
+  }
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::canonical(path, error);
+  return error ? path : target.string();
 }
 
 }  // namespace flashvec

@@ -20,4 +20,8 @@ struct InputFile {
 // `path` may be relative to the working directory.
 InputFile MakeLocalFile(std::string_view path);
 
+// Returns a key that is equal for the paths of one file, also through symbolic and hard links.
+// `path` is local if it starts with '/'.
+std::string GetFileIdentity(const std::string& path);
+
 }  // namespace flashvec

@@ -8,7 +8,6 @@
 #include <system_error>
 #include <utility>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
@@ -18,7 +17,6 @@
 
 #include "dataset/arrow_status.h"
 #include "dataset/file_format.h"
-#include "dataset/json_inspection.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -36,74 +34,53 @@ constexpr int kMaxDirectoryDepth = 16;
 bool HasJsonExtension(std::string_view name) { return absl::EndsWithIgnoreCase(name, ".json"); }
 
 enum class FileClass {
-  kOther,
   kVectors,
-  // JSON under a name with a digit and no extension. It is a part if a vector file has a similar
-  // name, and otherwise metadata, such as "20270108_manifest".
-  kJsonWithoutList,
-  // Also several rows under a name without a digit. It is data if no other file is.
-  kJsonWithOneList,
+  // A .json file, or JSON without an extension, that is not named like a part. Metadata has such
+  // names too, and one line of statistics would be read as a row.
+  kAmbiguousJson,
+  kUnsupported,
 };
 
 absl::StatusOr<FileClass> ClassifyFile(const InputListing& listing, const FileInfo& file) {
   const std::string name = file.base_name();
+  // Opening a named pipe would block.
+  if (!file.IsFile()) return FileClass::kUnsupported;
   if (IsVectorFileName(name)) return FileClass::kVectors;
-  if (HasExtension(name) || !file.IsFile()) return FileClass::kOther;
+  if (HasJsonExtension(name)) return FileClass::kAmbiguousJson;
+  if (HasExtension(name)) return FileClass::kUnsupported;
   ASSIGN_OR_RETURN(const ByteSource source, listing.OpenFile(file.path()));
   const absl::StatusOr<FileFormat> format = DetectFileFormat(file.path(), source);
-  if (absl::IsInvalidArgument(format.status())) return FileClass::kOther;
+  if (absl::IsInvalidArgument(format.status())) return FileClass::kUnsupported;
   RETURN_IF_ERROR(format.status());
-  if (*format == FileFormat::kParquet) return FileClass::kVectors;
-  if (source.size() == 0) return FileClass::kOther;
-  const bool has_digit = std::ranges::any_of(name, absl::ascii_isdigit);
-  if (has_digit && name.starts_with("part") && !absl::ascii_isalpha(name[4])) {
-    return FileClass::kVectors;
-  }
-  ASSIGN_OR_RETURN(const size_t row_count, CountJsonRowsWithNumberList(source, /*max_count=*/2));
-  // JSON under a name without a number, such as "metadata", is less likely to be data.
-  if (!has_digit) return row_count > 1 ? FileClass::kJsonWithOneList : FileClass::kOther;
-  if (row_count == 0) return FileClass::kJsonWithoutList;
-  return row_count == 1 ? FileClass::kJsonWithOneList : FileClass::kVectors;
+  return *format == FileFormat::kParquet || source.size() == 0 ? FileClass::kVectors
+                                                               : FileClass::kAmbiguousJson;
 }
 
 std::vector<std::string> SplitPath(std::string_view path) {
   return absl::StrSplit(path, '/', absl::SkipEmpty());
 }
 
-// Whether the components `glob` match `path` or one of its ancestors.
+// Both arguments are path components.
 bool MatchesGlob(std::span<const std::string> glob, std::span<const std::string> path) {
-  if (glob.empty() || path.empty()) return glob.empty();
+  if (glob.empty()) return path.empty();
   if (glob[0] == "**") {
-    return MatchesGlob(glob.subspan(1), path) || MatchesGlob(glob, path.subspan(1));
+    return MatchesGlob(glob.subspan(1), path) ||
+           (!path.empty() && MatchesGlob(glob, path.subspan(1)));
   }
-  return fnmatch(glob[0].c_str(), path[0].c_str(), 0) == 0 &&
+  return !path.empty() &&
+         (glob[0] == path[0] || fnmatch(glob[0].c_str(), path[0].c_str(), 0) == 0) &&
          MatchesGlob(glob.subspan(1), path.subspan(1));
 }
 
-// Skipping a compressed vector file, as other files are skipped, would drop its rows silently.
-absl::Status CheckNotCompressed(FileSystem& filesystem, const FileInfo& file) {
-  const std::string path(StripCompressionExtension(file.path()));
-  if (path == file.path() || !IsVectorFileName(FileInfo(path).base_name())) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const FileInfo original, FromArrow(filesystem.GetFileInfo(path)));
-  if (original.IsFile()) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat(
-      file.path(), ": compressed files are not supported; decompress it",
-      path.ends_with(".parquet") ? ", or rename it to *.parquet if only its pages are compressed"
-                                 : ""));
-}
-
-// The target may be on a volume that is not mounted, and may be a directory such as "v1.2" or
-// "items.db". Only the extension of a side file shows that it has no rows.
+// The target may be a directory of vector files on a volume that is not mounted.
 absl::Status CheckNotDangling(const FileInfo& entry) {
-  static const std::regex kSideFileName(
-      R"([^=]*\.(cfg|err|html|ini|lock|log|md|pid|png|py|sh|sock|toml|ya?ml))", std::regex::icase);
-  if (entry.type() != arrow::fs::FileType::NotFound ||
-      std::regex_match(entry.base_name(), kSideFileName)) {
+  if (entry.type() != arrow::fs::FileType::NotFound || IsAuxiliaryFileName(entry.base_name())) {
     return absl::OkStatus();
   }
-  return absl::NotFoundError(
-      entry.path() +
-      ": the target of this symbolic link does not exist; restore it, or remove the link");
+  return absl::NotFoundError(absl::StrCat(
+      entry.path(),
+      ": the target of this symbolic link does not exist; restore it, or pass --exclude '",
+      entry.base_name(), "'"));
 }
 
 absl::Status CheckDepth(const FileInfo& directory, int depth) {
@@ -155,24 +132,13 @@ absl::StatusOr<InputListing::Entries> ListRemoteDirectory(FileSystem& filesystem
 
 }  // namespace
 
-std::string_view StripCompressionExtension(std::string_view path) {
-  for (const std::string_view extension :
-       {".7z", ".br", ".bz2", ".bzip2", ".deflate", ".gz", ".gzip", ".lz", ".lz4", ".lzma", ".lzo",
-        ".snappy", ".sz", ".xz", ".z", ".zip", ".zlib", ".zst", ".zstd"}) {
-    if (absl::EndsWithIgnoreCase(path, extension)) {
-      return path.substr(0, path.size() - extension.size());
-    }
-  }
-  return path;
-}
-
 bool IsHidden(const FileInfo& entry) {
   const std::string name = entry.base_name();
   return name.starts_with('.') || name.starts_with('_');
 }
 
 bool IsPartName(const std::string& name) {
-  static const std::regex kPartName(R"(^(part-([mr]-)?\d|\d{6}_\d))");
+  static const std::regex kPartName(R"(^(part[-_.]?([mr]-)?[-a-f]*\d|\d{6}_\d))");
   return std::regex_search(name, kPartName);
 }
 
@@ -180,6 +146,19 @@ bool IsVectorFileName(const std::string& name) {
   if (HasJsonExtension(name) || !HasExtension(name)) return IsPartName(name);
   const absl::StatusOr<FileFormat> format = GetFileFormat(name);
   return format.ok() && *format != FileFormat::kU64bin;
+}
+
+bool IsAuxiliaryFileName(const std::string& name) {
+  // Redshift writes the manifest, and Hadoop on S3 marks a directory with the last of these.
+  static constexpr const char* kGlobs[] = {"README*", "LICENSE*", "*.md",      "*.crc",
+                                           "*.md5",   "*.sha256", "*manifest", "*_$folder$"};
+  return !IsVectorFileName(name) && std::ranges::any_of(kGlobs, [&](const char* glob) {
+    return fnmatch(glob, name.c_str(), 0) == 0;
+  });
+}
+
+bool IsPartitionDirectory(const std::string& directory) {
+  return directory.find('=', directory.rfind('/') + 1) != std::string::npos;
 }
 
 std::string MaskPartNumbers(const std::string& path) {
@@ -193,8 +172,21 @@ bool IsAccessDenied(const absl::Status& status) {
          absl::StrContains(status.message(), std::generic_category().message(EACCES));
 }
 
-InputListing::InputListing(std::shared_ptr<FileSystem> filesystem)
-    : filesystem_(std::move(filesystem)) {}
+InputListing::InputListing(std::shared_ptr<FileSystem> filesystem,
+                           std::span<const std::string> exclude_globs)
+    : filesystem_(std::move(filesystem)) {
+  for (const std::string& glob : exclude_globs) {
+    if (glob.empty()) continue;
+    exclude_globs_.push_back(SplitPath(absl::StrCat("**/", absl::StripPrefix(glob, "s3://"))));
+    std::erase(exclude_globs_.back(), ".");
+  }
+}
+
+bool InputListing::IsExcluded(std::string_view path) const {
+  return std::ranges::any_of(exclude_globs_, [&](const std::vector<std::string>& glob) {
+    return MatchesGlob(glob, SplitPath(path));
+  });
+}
 
 absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::string& pattern) {
   ASSIGN_OR_RETURN(FileInfo literal, FromArrow(filesystem_->GetFileInfo(pattern)));
@@ -203,7 +195,20 @@ absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::
     ASSIGN_OR_RETURN(const auto children, ListDirectory(pattern));
     if (!children.empty()) literal.set_type(arrow::fs::FileType::Directory);
   }
-  if (literal.IsFile()) return std::vector{selected_paths_.emplace_back(literal.path())};
+  std::vector<std::string> paths;
+  if (!literal.IsFile()) {
+    ASSIGN_OR_RETURN(const Entries files, FindFiles(pattern, literal));
+    ASSIGN_OR_RETURN(paths, SelectVectorFiles(files));
+  } else if (!IsExcluded(literal.path()) && !IsAuxiliaryFileName(literal.base_name())) {
+    paths.push_back(literal.path());
+  }
+  selected_paths_.insert(selected_paths_.end(), paths.begin(), paths.end());
+  return paths;
+}
+
+// Returns the visible files of a directory or glob, sorted by path.
+absl::StatusOr<InputListing::Entries> InputListing::FindFiles(const std::string& pattern,
+                                                              const FileInfo& literal) {
   Entries matches = {literal};
   if (literal.type() == arrow::fs::FileType::NotFound) {
     ASSIGN_OR_RETURN(matches, MatchGlob(pattern));
@@ -218,12 +223,11 @@ absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::
   std::ranges::sort(files, FileInfo::ByPath());
   // With **, a glob matches both a directory and the files below it.
   files.erase(std::ranges::unique(files, {}, &FileInfo::path).begin(), files.end());
-  ASSIGN_OR_RETURN(std::vector<std::string> paths, SelectVectorFiles(files));
-  if (paths.empty()) {
-    return absl::NotFoundError(pattern + ": contains no file with a vector file extension");
+  std::erase_if(files, [](const FileInfo& file) { return IsAuxiliaryFileName(file.base_name()); });
+  if (files.empty() && !IsExcluded(pattern)) {
+    return absl::NotFoundError(pattern + ": contains no vector file");
   }
-  selected_paths_.insert(selected_paths_.end(), paths.begin(), paths.end());
-  return paths;
+  return files;
 }
 
 absl::StatusOr<std::span<const FileInfo>> InputListing::ListDirectory(std::string_view directory) {
@@ -261,11 +265,13 @@ const FileInfo* InputListing::FindEntry(const std::filesystem::path& path) const
 }
 
 bool InputListing::MatchesPattern(const std::filesystem::path& path) const {
+  if (IsExcluded(path.native())) return false;
   for (auto parent = path.parent_path(); parent.has_filename(); parent = parent.parent_path()) {
+    if (FindEntry(parent) != nullptr && IsExcluded(parent.native())) return false;
     if (expanded_directories_.contains(parent)) return true;
   }
   return std::ranges::any_of(expanded_globs_, [&](const std::string& glob) {
-    return MatchesGlob(SplitPath(glob), SplitPath(path.native()));
+    return MatchesGlob(SplitPath(glob + "/**"), SplitPath(path.native()));
   });
 }
 
@@ -297,7 +303,7 @@ absl::Status InputListing::MatchComponent(const FileInfo& parent, const std::str
   if (is_recursive) matches.push_back(parent);
   ASSIGN_OR_RETURN(const auto entries, ListDirectory(parent.path()));
   for (const FileInfo& entry : entries) {
-    if (IsHidden(entry) && !accepts_hidden) continue;
+    if ((IsHidden(entry) && !accepts_hidden) || IsExcluded(entry.path())) continue;
     if (is_recursive) {
       RETURN_IF_ERROR(MatchComponent(entry, component, depth + 1, matches));
     } else if (fnmatch(component.c_str(), entry.base_name().c_str(), 0) == 0) {
@@ -307,8 +313,10 @@ absl::Status InputListing::MatchComponent(const FileInfo& parent, const std::str
   return absl::OkStatus();
 }
 
-// Adds `entry`, or the visible files below it, to `files`.
+// Adds `entry`, or the visible files below it, to `files`. A directory such as _bucket=1 is added
+// as it is: Spark reads it, but it may also have been renamed to hide it.
 absl::Status InputListing::CollectFiles(const FileInfo& entry, int depth, Entries& files) {
+  if (IsExcluded(entry.path())) return absl::OkStatus();
   if (!entry.IsDirectory()) {
     files.push_back(entry);
     return CheckNotDangling(entry);
@@ -316,45 +324,38 @@ absl::Status InputListing::CollectFiles(const FileInfo& entry, int depth, Entrie
   RETURN_IF_ERROR(CheckDepth(entry, depth));
   ASSIGN_OR_RETURN(const auto children, ListDirectory(entry.path()));
   for (const FileInfo& child : children) {
-    if (!IsHidden(child)) RETURN_IF_ERROR(CollectFiles(child, depth + 1, files));
+    if (!IsHidden(child)) {
+      RETURN_IF_ERROR(CollectFiles(child, depth + 1, files));
+    } else if (child.IsDirectory() && child.base_name().starts_with('_') &&
+               IsPartitionDirectory(child.path()) && !IsExcluded(child.path())) {
+      files.push_back(child);
+    }
   }
   return absl::OkStatus();
 }
 
 absl::StatusOr<std::vector<std::string>> InputListing::SelectVectorFiles(const Entries& files) {
   std::vector<FileClass> classes;
-  std::set<std::string> name_masks;
-  bool has_json_extension = false;
+  bool has_vector_file = false;
   for (const FileInfo& file : files) {
     ASSIGN_OR_RETURN(classes.emplace_back(), ClassifyFile(*this, file));
-    const bool is_vector_file = classes.back() == FileClass::kVectors;
-    has_json_extension |= HasJsonExtension(file.path());
-    // Opening a named pipe would block.
-    if (!file.IsFile() && (is_vector_file || HasJsonExtension(file.path()))) {
-      return absl::InvalidArgumentError(file.path() + ": not a regular file");
-    }
-    if (is_vector_file) {
-      name_masks.insert(MaskPartNumbers(file.base_name()));
-    } else {
-      RETURN_IF_ERROR(CheckNotCompressed(*filesystem_, file));
-    }
-  }
-  const bool selects_json_files = name_masks.empty();
-  for (size_t i = 0; selects_json_files && !has_json_extension && i < files.size(); ++i) {
-    if (classes[i] == FileClass::kJsonWithOneList) {
-      name_masks.insert(MaskPartNumbers(files[i].base_name()));
-    }
+    has_vector_file |= classes.back() == FileClass::kVectors && file.size() > 0;
   }
   std::vector<std::string> paths;
   for (size_t i = 0; i < files.size(); ++i) {
-    const FileInfo& file = files[i];
-    const bool is_selected = classes[i] == FileClass::kOther
-                                 ? selects_json_files && HasJsonExtension(file.path())
-                                 : name_masks.contains(MaskPartNumbers(file.base_name()));
-    if (is_selected) {
-      paths.push_back(file.path());
+    const std::string& path = files[i].path();
+    if (files[i].IsDirectory()) {
+      unread_causes_[path] = "is a partition whose name starts with '_'; name it in --input too";
+    } else if (!files[i].IsFile()) {
+      unread_causes_[path] = "is not a regular file; remove it";
+    } else if (classes[i] == FileClass::kUnsupported) {
+      unread_causes_[path] = "has no supported vector format; decompress, convert or rename it";
+    } else if (classes[i] == FileClass::kAmbiguousJson && has_vector_file) {
+      unread_causes_[path] =
+          "is JSON beside other vector files, so it may be rows or metadata; rename it to *.jsonl "
+          "if it has rows";
     } else {
-      skipped_files_.push_back(file);
+      paths.push_back(path);
     }
   }
   return paths;

@@ -1,8 +1,10 @@
 #include <sys/stat.h>
 
+#include <absl/strings/str_cat.h>
 #include <arrow/filesystem/localfs.h>
 #include <arrow/result.h>
 
+#include "dataset/input_selection.h"
 #include "dataset/testing/reader_fixture.h"
 
 namespace flashvec {
@@ -16,8 +18,11 @@ class InputListingTest : public ReaderFixture {
     return MakeLocalFile((directory_.path() / pattern).string());
   }
 
-  std::vector<std::string> ExpandToNames(std::string_view pattern) const {
-    const std::vector<InputFile> files = ExpandInputPattern(MakePattern(pattern)).value();
+  std::vector<std::string> ExpandToNames(std::string_view pattern,
+                                         InputSelectionOptions options = {}) const {
+    options.allows_incomplete_export = true;
+    const std::vector<InputFile> files =
+        SelectInputFiles(std::vector{MakePattern(pattern)}, options).value();
     std::vector<std::string> names;
     names.reserve(files.size());
     for (const InputFile& file : files) {
@@ -29,7 +34,7 @@ class InputListingTest : public ReaderFixture {
 
 TEST_F(InputListingTest, ExpandsDirectoriesAndGlobs) {
   for (const char* name : {"d/day=2/b.parquet", "d/day=1/a.parquet", "d/c.npy", "d/_SUCCESS",
-                           "d/_temporary/x.parquet", "d/.c.npy", "d/README.md", "d/ids.u64bin"}) {
+                           "d/_temporary/x.parquet", "d/.c.npy", "d/README.md"}) {
     WriteFile(name, "");
   }
   const auto is_every_file = ElementsAre("d/c.npy", "d/day=1/a.parquet", "d/day=2/b.parquet");
@@ -63,61 +68,65 @@ TEST_F(InputListingTest, RefusesDanglingLinksAndNamedPipes) {
   EXPECT_THAT(ExpandInputPattern(MakePattern("log.jsonl")), IsInvalid("not a regular file"));
 }
 
-TEST_F(InputListingTest, SkipsADanglingLinkOnlyIfItIsNamedLikeASideFile) {
-  WriteFile("d/x/a.npy", "");
-  std::filesystem::create_symlink("deleted", directory_.path() / "d/debug.log");
-  for (const char* pattern : {"d", "d/*", "d/*/a.npy", "d/**/*.npy"}) {
-    EXPECT_THAT(ExpandToNames(pattern), ElementsAre("d/x/a.npy"));
-  }
-  for (const char* name : {"d/v1.2", "d/items.db", "d/b.npy", "d/source=web.log"}) {
-    std::filesystem::create_symlink("unmounted", directory_.path() / name);
-    EXPECT_THAT(ExpandInputPattern(MakePattern("d")), IsError(absl::StatusCode::kNotFound, name));
-    std::filesystem::remove(directory_.path() / name);
+TEST_F(InputListingTest, RefusesEveryUnreadFileUnlessItIsExcluded) {
+  WriteFile("d/a.npy", "rows");
+  for (const std::string name : {"b.csv.zip", "b.tar.xz", "a.npy.gz", "a.npy.bak", "b.json", "feed",
+                                 "b.jsonl.1", "ids.u64bin", "license_plates.csv", "b[1].csv"}) {
+    const InputFile file = WriteFile("d/x/" + name, "{}");
+    for (const char* pattern : {"d", "d/*", "d/**/*"}) {
+      EXPECT_THAT(
+          ExpandInputPattern(MakePattern(pattern)),
+          testing::AllOf(IsInvalid(file.path), IsInvalid(absl::StrCat("--exclude '", name, "'"))));
+      EXPECT_THAT(ExpandToNames(pattern, {.exclude_globs = {name}}), ElementsAre("d/a.npy"));
+    }
+    EXPECT_THAT(ExpandToNames("d", {.ids_path = file.path}), ElementsAre("d/a.npy"));
+    std::filesystem::remove(file.path);
   }
 }
 
-TEST_F(InputListingTest, RefusesToSkipACompressedFileWithoutItsOriginal) {
-  for (const char* name : {"d/1.jsonl", "d/1.jsonl.gz", "d/notes.txt.gz"}) WriteFile(name, "");
-  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/1.jsonl"));
-  WriteFile("d/2.jsonl.gz", "");
-  EXPECT_THAT(ExpandInputPattern(MakePattern("d")), IsInvalid("2.jsonl.gz: compressed"));
-  EXPECT_THAT(ExpandInputPattern(MakePattern("d/*")), IsInvalid("2.jsonl.gz: compressed"));
+TEST_F(InputListingTest, ExcludesByTheLastComponentsOfAPath) {
+  for (const char* name : {"top/d/a.npy", "top/d/logs/1/b.npy"}) WriteFile(name, "");
+  std::filesystem::create_symlink("deleted", directory_.path() / "top/d/logs/1/c.npy");
+  for (const std::string& glob :
+       std::vector<std::string>{"logs", "logs/", "logs/*", "[bc].npy", "./d/logs", "logs/**/*.npy",
+                                MakePattern("top/d/logs").path}) {
+    for (const char* pattern : {"top/d", "top/d/**/*.npy"}) {
+      EXPECT_THAT(ExpandToNames(pattern, {.exclude_globs = {glob, "top", "a", ""}}),
+                  ElementsAre("top/d/a.npy"))
+          << glob;
+    }
+  }
+  EXPECT_THAT(SelectInputFiles(std::vector{MakePattern("top/d/a.npy")}, {.exclude_globs = {"a.*"}}),
+              IsError(absl::StatusCode::kNotFound, "no vector file"));
 }
 
-TEST_F(InputListingTest, SelectsPartsWithoutAnExtensionAndJsonParts) {
-  for (const char* name : {"hive/000000_0", "hive/part-00001-ab.c000", "hive/README", "hive/a.json",
-                           "spark/part-00000.json", "spark/schema.json", "plain/items.json"}) {
-    WriteFile(name, "");
+TEST_F(InputListingTest, SkipsAuxiliaryNamesUnlessTheyHaveAVectorExtension) {
+  for (const char* name : {"README", "README.txt", "LICENSE", "notes.md", "README.npy"}) {
+    WriteFile(name, "text");
+  }
+  EXPECT_THAT(ExpandToNames(""), ElementsAre("README.npy"));
+}
+
+TEST_F(InputListingTest, SelectsPartsWithoutAnExtensionAndJsonWithoutOtherVectorFiles) {
+  for (const char* name : {"hive/000000_0", "hive/part-00001-ab.c000", "hive/part-af-0",
+                           "hive/part-00002.json", "plain/de", "plain/us.json"}) {
+    WriteFile(name, "{}");
   }
   WriteFile("hive/trino_output", "PAR1");
-  EXPECT_THAT(ExpandToNames("hive"),
-              ElementsAre("hive/000000_0", "hive/part-00001-ab.c000", "hive/trino_output"));
-  EXPECT_THAT(ExpandToNames("spark"), ElementsAre("spark/part-00000.json"));
-  EXPECT_THAT(ExpandToNames("plain"), ElementsAre("plain/items.json"));
+  EXPECT_EQ(ExpandToNames("hive").size(), 5);
+  EXPECT_THAT(ExpandToNames("plain"), ElementsAre("plain/de", "plain/us.json"));
   EXPECT_THAT(ReadBytes("000001_0", "ORC"), IsInvalid("must be Parquet or JSON Lines"));
 }
 
-TEST_F(InputListingTest, SelectsNumberedJsonLinesWithoutAnExtension) {
-  for (const char* name : {"d/part-0f-0", "d/part-af-0", "d/metadata"}) WriteFile(name, "{}");
-  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/part-0f-0", "d/part-af-0"));
-}
-
-TEST_F(InputListingTest, SkipsNumberedJsonMetadataWithoutAnExtension) {
-  WriteFile("d/20270108_00007_0a1b", "{\"v\": [1]}\n{\"v\": [2]}\n");
-  WriteFile("d/20270108_00007_2c3d", "{\"v\": [3]}\n");
-  WriteFile("d/20270108_manifest", R"({"files": ["a"]})");
-  WriteFile("d/20270108_schema", "{\n\"shape\": [3, 1]\n}");
-  WriteFile("d/20270108_log", "{\"step\": 1}\n{\"step\": 2}\n");
-  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/20270108_00007_0a1b", "d/20270108_00007_2c3d"));
-  EXPECT_THAT(ExpandToNames("d/*[dt]"), ElementsAre("d/20270108_00007_2c3d"));
-}
-
-TEST_F(InputListingTest, SelectsUnnumberedJsonLinesWithoutOtherVectorFiles) {
-  for (const char* name : {"d/de", "d/us"}) WriteFile(name, "{\"v\": [1]}\n{\"v\": [2]}\n");
-  WriteFile("d/metadata", R"({"shape": [4, 1]})");
-  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/de", "d/us"));
-  WriteFile("d/a.npy", "");
-  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/a.npy"));
+TEST_F(InputListingTest, ReadsAnAmbiguousEntryThatAnotherPatternNames) {
+  for (const char* name : {"d/a.npy", "d/b.json", "d/_bucket=1/c.npy"}) WriteFile(name, "{}");
+  std::vector patterns = {MakePattern("d")};
+  for (const char* name : {"d/_bucket=1", "d/b.json"}) {
+    EXPECT_THAT(SelectInputFiles(patterns, {}), IsInvalid(name));
+    patterns.push_back(MakePattern(name));
+  }
+  ASSERT_OK_AND_ASSIGN(const auto files, SelectInputFiles(patterns, {}));
+  EXPECT_EQ(files.size(), 3);
 }
 
 TEST_F(InputListingTest, HandlesS3MarkerObjectsAndEmptyKeyComponents) {

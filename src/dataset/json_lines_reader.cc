@@ -1,9 +1,7 @@
 // Reads JSON Lines through simdjson. Blank lines are not rows.
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include <absl/strings/match.h>
@@ -22,20 +20,16 @@ namespace flashvec {
 namespace {
 
 // Producers that have no 64-bit integers, such as JavaScript, write ids as decimal strings.
-std::optional<uint64_t> DecodeId(simdjson::dom::element element) {
-  uint64_t unsigned_id = 0;
-  int64_t signed_id = 0;
-  std::string_view text;
-  if (element.get(text) == simdjson::SUCCESS) {
-    if (const absl::StatusOr<uint64_t> id = ParseId(text); id.ok()) return *id;
+absl::StatusOr<absl::int128> DecodeId(std::string_view field, simdjson::dom::element element) {
+  using simdjson::SUCCESS;
+  if (uint64_t id = 0; element.get(id) == SUCCESS) return absl::int128(id);
+  if (int64_t id = 0; element.get(id) == SUCCESS) return absl::int128(id);
+  if (std::string_view text; element.get(text) == SUCCESS && ParseId(text).ok()) {
+    return ParseIdValue(text, IdSyntax::kCanonical);
   }
-  if (element.get(unsigned_id) == simdjson::SUCCESS) return unsigned_id;
-  if (element.get(signed_id) == simdjson::SUCCESS) return signed_id;
-  return std::nullopt;
-}
-
-bool CanHoldId(simdjson::dom::element value) {
-  return value.is_string() || value.is_object() || DecodeId(value).has_value();
+  return absl::InvalidArgumentError(absl::StrCat("field '", field, "' is ",
+                                                 simdjson::minify(element).substr(0, 64),
+                                                 "; expected a 64-bit integer"));
 }
 
 struct AttributeField {
@@ -135,14 +129,13 @@ class JsonLinesReader final : public VectorReader {
       columns.push_back(
           {.name = std::string(name),
            .is_number_list = ContainsNumbers(value) ||
-                             (IsSparkVector(value) && !options.accepts_ambiguous_columns),
-           .can_hold_ids = CanHoldId(value)});
+                             (IsSparkVector(value) && !options.accepts_ambiguous_columns)});
     }
     ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
     embedding_field_ = columns[selection.embedding_index].name;
     schema_.has_ids = selection.id_index.has_value();
     if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
-    schema_.id_candidates = selection.id_candidates;
+    schema_.other_columns = selection.other_columns;
     ignores_ids_ = options.ignores_ids;
     schema_.embedding_column = embedding_field_;
     is_embedding_field_inferred_ = options.embedding_column.empty();
@@ -156,13 +149,7 @@ class JsonLinesReader final : public VectorReader {
     ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
     schema_.dimension = embedding.dimension;
     RETURN_IF_ERROR(ValidateDimension(schema_.dimension));
-    RETURN_IF_ERROR(CheckOtherFields(0, object));
-    if (ignores_ids_ || schema_.has_ids || !schema_.id_candidates.empty()) return absl::OkStatus();
-    non_id_fields_.insert(options.attribute_columns.begin(), options.attribute_columns.end());
-    for (const auto [name, value] : object) {
-      if (!value.is_null()) non_id_fields_.emplace(name);
-    }
-    return absl::OkStatus();
+    return CheckOtherFields(0, object);
   }
 
   const VectorSchema& schema() const override { return schema_; }
@@ -194,7 +181,7 @@ class JsonLinesReader final : public VectorReader {
       ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
       RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
       RETURN_IF_ERROR(CheckOtherFields(row, object));
-      if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch.ids));
+      if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch));
       if (!attribute_fields_.empty()) batch.attribute_tuples.emplace_back();
       for (size_t index = 0; const AttributeField& field : attribute_fields_) {
         const bool file_has_field = (range.stored_attribute_mask >> index++ & 1) != 0;
@@ -204,29 +191,6 @@ class JsonLinesReader final : public VectorReader {
       }
     }
     return batch;
-  }
-
-  absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() override {
-    // Bounds the memory if the field names are themselves data.
-    constexpr size_t kMaxFieldCount = 1024;
-    std::map<std::string, FloatIdSample> samples;
-    LineCursor cursor(source_, 0);
-    for (uint64_t row = 0; samples.size() <= kMaxFieldCount; ++row) {
-      ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
-      if (line.empty()) break;
-      ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
-      for (const auto [name, value] : object) {
-        if (!value.is_number() && !value.is_null()) continue;
-        samples[std::string(name)].AddValue(
-            row, value.is_null() ? NAN : value.get_double().value_unsafe());
-      }
-    }
-    for (const AttributeField& field : attribute_fields_) samples.erase(field.name);
-    std::vector<std::string> names;
-    for (const auto& [name, sample] : samples) {
-      if (sample.CanHoldIds()) names.push_back(name);
-    }
-    return names;
   }
 
  private:
@@ -253,11 +217,11 @@ class JsonLinesReader final : public VectorReader {
     return absl::OkStatus();
   }
 
-  // The field with the ids may be null or missing in the first row.
-  absl::Status CheckNoNewIdCandidate(uint64_t row, simdjson::dom::object object) const {
-    if (!schema_.id_candidates.empty() || accepts_ambiguous_columns_) return absl::OkStatus();
+  // The field with the ids may be missing in the first row.
+  absl::Status CheckHasOnlyEmbedding(uint64_t row, simdjson::dom::object object) const {
+    if (!schema_.other_columns.empty() || accepts_ambiguous_columns_) return absl::OkStatus();
     for (const auto [name, value] : object) {
-      if (non_id_fields_.contains(name) || !CanHoldId(value)) continue;
+      if (name == embedding_field_) continue;
       return MakeRowError(
           row, "row 0 has no id, but " + DescribeIdCandidates(std::vector{std::string(name)}));
     }
@@ -325,21 +289,17 @@ class JsonLinesReader final : public VectorReader {
                                                                            : status;
   }
 
-  absl::Status AppendId(uint64_t row, simdjson::dom::object object,
-                        std::vector<uint64_t>& ids) const {
+  absl::Status AppendId(uint64_t row, simdjson::dom::object object, VectorBatch& batch) const {
     simdjson::dom::element element;
     const bool has_id = object[id_field_].get(element) == simdjson::SUCCESS;
     if (has_id != schema_.has_ids) {
       return MakeRowError(has_id ? 0 : row, absl::StrCat("field '", id_field_, "' is missing"));
     }
-    if (!has_id) return CheckNoNewIdCandidate(row, object);
-    const std::optional<uint64_t> id = DecodeId(element);
-    if (!id) {
-      return MakeRowError(
-          row, absl::StrCat("field '", id_field_, "' is ", simdjson::minify(element).substr(0, 64),
-                            "; expected a 64-bit integer"));
-    }
-    ids.push_back(*id);
+    if (!has_id) return CheckHasOnlyEmbedding(row, object);
+    const absl::StatusOr<absl::int128> id = DecodeId(id_field_, element);
+    if (!id.ok()) return MakeRowError(row, id.status().message());
+    batch.ids.push_back(static_cast<uint64_t>(*id));
+    batch.id_range.AddValue(*id);
     return absl::OkStatus();
   }
 
@@ -348,8 +308,6 @@ class JsonLinesReader final : public VectorReader {
   VectorSchema schema_{.element_type = ElementType::kFloat64};
   std::string embedding_field_;
   std::string id_field_ = "id";
-  // If the first row has no id: the attributes, and its fields that are not null.
-  std::set<std::string, std::less<>> non_id_fields_;
   bool ignores_ids_ = false;
   bool is_embedding_field_inferred_ = false;
   bool is_embedding_field_preferred_ = false;

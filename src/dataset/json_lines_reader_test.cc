@@ -55,7 +55,7 @@ TEST_F(JsonLinesReaderTest, RefusesToGuessTheEmbeddingField) {
         R"({"output": {"values": [1, 2, 3]}, "bbox": [1, 2]})",
         "{\"bbox\": [1, 2]}\n{\"clip\": [1, 2, 3], \"bbox\": [1, 2]}"}) {
     EXPECT_THAT(ReadBytes("a.jsonl", text), IsInvalid("set --embedding-column")) << text;
-    EXPECT_OK(ReadBytes("a.jsonl", text, {.embedding_column = "bbox"}));
+    EXPECT_OK(ReadBytes("a.jsonl", text, {.embedding_column = "bbox", .ignores_ids = true}));
   }
   for (const char* text :
        {R"({"embedding": [1, 2], "boxes": [[1, 2, 3]], "image_embedding": null})",

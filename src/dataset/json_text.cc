@@ -8,7 +8,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
 
-#include "dataset/scalar_type.h"
+#include "dataset/id_value.h"
 
 namespace flashvec {
 namespace {

@@ -5,12 +5,10 @@
 #include <regex>
 #include <set>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 
 #include "dataset/export_manifest.h"
 #include "dataset/file_format.h"
-#include "dataset/part_numbers.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -20,30 +18,6 @@ using arrow::fs::FileInfo;
 using arrow::fs::TimePoint;
 using std::filesystem::path;
 using Description = std::optional<std::string>;
-
-bool IsTemporaryName(const std::string& name) {
-  static const std::regex kTemporaryWord(
-      "[^a-z](te?mp|temporary|partial|incomplete|inprogress|staging|azdownload)(?![a-z])",
-      std::regex::icase);
-  return std::regex_search(name, kTemporaryWord);
-}
-
-bool IsChecksumSuffix(const std::string& suffix) {
-  static const std::regex kChecksumSuffix(R"(\.(crc|crc32c?|md5|sha\d*)(sum)?)", std::regex::icase);
-  return std::regex_match(suffix, kChecksumSuffix);
-}
-
-// A person who sets a file aside appends words and numbers, as in ".bak2". Any other suffix is a
-// program's, as are the random ones of rsync (hidden) and of the AWS CLI (hexadecimal).
-bool IsTemporarySuffix(const std::string& suffix, bool is_hidden) {
-  static const std::regex kWords(R"(\d{0,4}([-_.~]([A-Z]?[a-z]+|[A-Z]+)?\d*)+)");
-  static const std::regex kTransferWord(
-      R"(tmp|temp(?!l)|part|incomplete|inprogress|copying|(down|up)load|^\.(?!\d+$)[0-9a-f]{8}$)",
-      std::regex::icase);
-  static const std::regex kRandomSuffix(R"(\.[[:alnum:]]{6})");
-  return !std::regex_match(suffix, kWords) || std::regex_search(suffix, kTransferWord) ||
-         (is_hidden && std::regex_match(suffix, kRandomSuffix));
-}
 
 std::string GetExtension(const path& name) {
   return HasExtension(name.native()) ? name.extension() : "";
@@ -133,69 +107,26 @@ class MissingFileFinder {
     if (record == nullptr || record->mtime() < entry.mtime()) record = &entry;
   }
 
-  // Returns the longest proper prefix of `name` that can name a vector file, or an empty string.
-  std::string FindOriginalName(const std::string& name, bool is_hidden) const {
-    for (size_t size = name.size() - 1; size > 0; --size) {
-      if (absl::ascii_isalpha(name[size])) continue;
-      std::string prefix = name.substr(0, size);
-      const bool is_possible =
-          HasExtension(prefix) ||
-          (size == name.rfind('.') && (is_hidden || IsPartName(prefix) || HasSimilarName(prefix)));
-      if (is_possible && CanBeVectorFile(prefix)) return prefix;
-    }
-    return "";
-  }
-
-  // Whether `file` is missing, and so is each name that follows a separator in its name.
-  bool AreAllSuffixesMissing(const path& file) const {
-    const std::string name = file.filename();
-    bool is_missing = false;
-    for (size_t start = 1; start < name.size(); ++start) {
-      if (absl::ascii_isalnum(name[start - 1])) continue;
-      const path original = file.parent_path() / name.substr(start);
-      if (listing_.FindEntry(original) != nullptr) return false;
-      is_missing |= HasExtension(original.native()) && IsMissing(original);
-    }
-    return is_missing;
-  }
-
   Description InspectName(const FileInfo& entry) {
-    const bool is_hidden = IsHidden(entry);
-    const std::string name = entry.base_name().substr(is_hidden ? 1 : 0);
-    if (name.empty() || IsHidden(FileInfo(name))) return std::nullopt;
-    bool is_temporary = false;
-    if (GetFileFormat(name).ok()) {
-      is_temporary =
-          is_hidden && IsTemporaryName(entry.base_name()) && AreAllSuffixesMissing(entry.path());
-    } else if (const std::string original = FindOriginalName(name, is_hidden); !original.empty()) {
-      const path original_path = path(entry.path()).replace_filename(original);
-      const std::string suffix = name.substr(original.size());
-      if (IsChecksumSuffix(suffix)) {
-        AddRecord(original_path, entry);
-      } else {
-        is_temporary = IsTemporarySuffix(suffix, is_hidden) && IsMissing(original_path);
-      }
-    }
-    return is_temporary ? Description(entry.path() + " is a temporary file") : std::nullopt;
-  }
-
-  absl::StatusOr<Description> InspectDirectory(const FileInfo& directory) const {
-    if (!IsHidden(directory) || !IsTemporaryName(directory.base_name())) return std::nullopt;
-    const path parent = path(directory.path()).parent_path();
-    // A directory outside the input may be large or unreadable.
-    if (selected_paths_.empty() || !IsInInput(parent / selected_paths_.begin()->filename())) {
-      return std::nullopt;
-    }
-    const auto files = listing_.ListRecursively(directory.path());
-    if (IsAccessDenied(files.status())) return std::nullopt;
-    RETURN_IF_ERROR(files.status());
-    for (const FileInfo& file : *files) {
-      if (file.IsFile() &&
-          IsMissing(parent / path(file.path()).lexically_relative(directory.path()))) {
-        return file.path() + " is a temporary file";
-      }
+    static const std::regex kChecksumName(R"(\.?(.+)\.(crc|md5|sha256))");
+    // rsync appends six random characters.
+    static const std::regex kTemporaryName(R"(\.(.+)\.(tmp|[[:alnum:]]{6}))");
+    const std::string name = entry.base_name();
+    const path directory = path(entry.path()).parent_path();
+    if (std::smatch match; std::regex_match(name, match, kChecksumName)) {
+      AddRecord(directory / match.str(1), entry);
+    } else if (std::regex_match(name, match, kTemporaryName) &&
+               IsMissing(directory / match.str(1))) {
+      return entry.path() + " is a temporary file";
     }
     return std::nullopt;
+  }
+
+  // rsync removes these directories when it has finished.
+  static Description InspectDirectory(const FileInfo& directory) {
+    const std::string name = directory.base_name();
+    if (name != ".~tmp~" && name != ".rsync-partial") return std::nullopt;
+    return directory.path() + " is a temporary directory";
   }
 
   const InputListing& listing_;
@@ -212,17 +143,10 @@ class MissingFileFinder {
 
 }  // namespace
 
-bool IsJobStagingName(const std::string& name) {
-  static const std::regex kStagingName(
-      R"(_temporary|\.(spark|hive)-staging.*|_(task_)?tmp\..*|__magic.*|\..*\.inprogress.*)");
-  return std::regex_match(name, kStagingName);
-}
-
 absl::StatusOr<Description> FindMissingFile(const InputListing& listing) {
   MissingFileFinder finder(listing);
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
     for (const FileInfo& entry : entries) {
-      if (IsJobStagingName(entry.base_name())) continue;
       ASSIGN_OR_RETURN(Description description, finder.InspectEntry(entry));
       if (description) return description;
     }

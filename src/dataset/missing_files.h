@@ -1,6 +1,7 @@
 // Finds a vector file that is absent although another file refers to it.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 
@@ -10,13 +11,12 @@
 
 namespace flashvec {
 
-// Whether Hadoop, Spark, Hive, an S3A committer or Flink keeps uncommitted output under `name`.
-// A job that has committed may leave failed attempts there, so FindMissingFile ignores it.
-bool IsJobStagingName(const std::string& name);
+// A copy may write a marker or checksum before the parts. An older one is that of an earlier job.
+inline constexpr auto kMaxMarkerLeadTime = std::chrono::minutes(30);
 
-// Describes a file that the input of `listing` would include, but that exists only under a
-// temporary name, in a temporary directory, as a checksum or in a manifest. Also describes a
-// selected file that a manifest has removed.
+// Describes a file that the input of `listing` would include, but that exists only as a hidden
+// temporary file, as a checksum or in a manifest. Also describes a selected file that a manifest
+// has removed.
 absl::StatusOr<std::optional<std::string>> FindMissingFile(const InputListing& listing);
 
 }  // namespace flashvec

@@ -1,6 +1,5 @@
 // Reads an embedding column and an id column from Parquet, through Arrow.
 #include <algorithm>
-#include <cmath>
 #include <optional>
 #include <set>
 #include <utility>
@@ -20,6 +19,8 @@
 namespace flashvec {
 namespace {
 
+// The number of non-null values by which a column is judged.
+constexpr size_t kColumnSampleSize = 256;
 constexpr ScalarType kSparseIndexType{ScalarType::Kind::kSigned, 4};
 
 // An extension type, such as Arrow's fixed-shape tensor, is read as the type that stores it.
@@ -209,34 +210,11 @@ class ParquetReader final : public VectorReader {
                                        result.attribute_tuples.emplace_back()));
       }
       if (!schema_.has_ids) continue;
-      ASSIGN_OR_RETURN(result.ids[i], table_.ReadId(row));
+      ASSIGN_OR_RETURN(const absl::int128 id, table_.ReadIdValue(row, IdSyntax::kCanonical));
+      result.ids[i] = static_cast<uint64_t>(id);
+      result.id_range.AddValue(id);
     }
     return result;
-  }
-
-  absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() override {
-    std::vector<std::string> names;
-    for (size_t index = 0; index < table_.fields().size(); ++index) {
-      const arrow::Field& field = *table_.fields()[index];
-      const bool is_double = field.type()->id() == arrow::Type::DOUBLE;
-      if ((!is_double && field.type()->id() != arrow::Type::FLOAT) ||
-          std::ranges::count(attributes_, field.name(), &AttributeSource::name) > 0) {
-        continue;
-      }
-      ParquetTable column;
-      RETURN_IF_ERROR(column.Open(source_));
-      column.SelectValueColumn(index);
-      FloatIdSample sample;
-      for (uint64_t row = 0; row < column.row_count() && !sample.IsComplete(); ++row) {
-        ASSIGN_OR_RETURN(const ArrowCell cell, column.ReadValue(row));
-        const arrow::ArrayData& data = *cell.array->data();
-        sample.AddValue(row, cell.array->IsNull(cell.index) ? NAN
-                             : is_double                    ? data.GetValues<double>(1)[cell.index]
-                                                            : data.GetValues<float>(1)[cell.index]);
-      }
-      if (sample.CanHoldIds()) names.push_back(field.name());
-    }
-    return names;
   }
 
  private:
@@ -268,8 +246,8 @@ class ParquetReader final : public VectorReader {
                      GetElementType(*GetComponentType(fields[selection.embedding_index]->type())));
     table_.SelectValueColumn(selection.embedding_index);
     schema_.has_ids = selection.id_index.has_value();
+    schema_.other_columns = std::move(selection.other_columns);
     if (selection.id_index) return table_.SelectIdColumn(*selection.id_index);
-    schema_.id_candidates = std::move(selection.id_candidates);
     if (const auto& index = table_.range_index(); index && index->IsRowCounter()) {
       schema_.row_counter_start = index->start;
     }

@@ -117,30 +117,29 @@ bool IsIdType(const arrow::DataType& type) {
 }
 
 // The type of `ids` satisfies IsIdType.
-absl::StatusOr<uint64_t> DecodeId(const arrow::Array& ids, int64_t index) {
+absl::StatusOr<absl::int128> DecodeId(const arrow::Array& ids, int64_t index, IdSyntax syntax) {
   if (ids.IsNull(index)) return absl::InvalidArgumentError("the id is null");
   if (const auto type = GetScalarType(*ids.type()); type && type->byte_count >= 4) {
-    uint64_t id = 0;
-    DecodeIds(*type, GetValueBytes(ids, index), {&id, 1});
-    return id;
+    return DecodeIdValue(*type, GetValueBytes(ids, index));
   }
   switch (ids.type_id()) {
     case arrow::Type::DICTIONARY: {
       const auto& encoded = static_cast<const arrow::DictionaryArray&>(ids);
-      return DecodeId(*encoded.dictionary(), encoded.GetValueIndex(index));
+      return DecodeId(*encoded.dictionary(), encoded.GetValueIndex(index), syntax);
     }
     case arrow::Type::STRING:
     case arrow::Type::BINARY:
-      return ParseId(static_cast<const arrow::BinaryArray&>(ids).GetView(index));
+      return ParseIdValue(static_cast<const arrow::BinaryArray&>(ids).GetView(index), syntax);
     case arrow::Type::DECIMAL128: {
       const auto& decimals = static_cast<const arrow::Decimal128Array&>(ids);
       const int32_t scale = static_cast<const arrow::DecimalType&>(*ids.type()).scale();
       const auto integer = arrow::Decimal128(decimals.GetValue(index)).Rescale(scale, 0);
-      return ParseId(integer.ok() ? integer->ToIntegerString() : decimals.FormatValue(index));
+      return ParseIdValue(integer.ok() ? integer->ToIntegerString() : decimals.FormatValue(index),
+                          syntax);
     }
     default: {
       ASSIGN_OR_RETURN(const auto scalar, FromArrow(ids.GetScalar(index)));
-      return ParseId(scalar->ToString());
+      return ParseIdValue(scalar->ToString(), syntax);
     }
   }
 }
@@ -214,7 +213,9 @@ std::vector<ColumnDescription> ParquetTable::DescribeColumns() const {
     columns.push_back({.name = field->name(), .can_hold_ids = can_hold_ids});
   }
   if (range_index_) {
-    columns.push_back({.name = range_index_->name, .can_hold_ids = !range_index_->IsRowCounter()});
+    columns.push_back({.name = range_index_->name,
+                       .can_hold_ids = true,
+                       .is_row_counter = range_index_->IsRowCounter()});
   }
   return columns;
 }
@@ -247,10 +248,13 @@ absl::StatusOr<ArrowCell> ParquetTable::ReadValue(uint64_t row) {
   return ArrowCell{batch_columns_.front().get(), static_cast<int64_t>(row - batch_first_row_)};
 }
 
-absl::StatusOr<uint64_t> ParquetTable::ReadId(uint64_t row) {
-  if (range_index_ && has_ids_in_range_index_) return range_index_->GetValue(row);
+absl::StatusOr<absl::int128> ParquetTable::ReadIdValue(uint64_t row, IdSyntax syntax) {
+  if (range_index_ && has_ids_in_range_index_) {
+    return absl::int128(static_cast<int64_t>(range_index_->GetValue(row)));
+  }
   RETURN_IF_ERROR(SeekToRow(row));
-  const auto id = DecodeId(*batch_columns_.back(), static_cast<int64_t>(row - batch_first_row_));
+  const auto id =
+      DecodeId(*batch_columns_.back(), static_cast<int64_t>(row - batch_first_row_), syntax);
   return id.ok() ? id : MakeRowError(row, id.status().message());
 }
 

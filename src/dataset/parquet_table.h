@@ -51,7 +51,7 @@ class ParquetTable {
 
   // The result is valid until another row is read.
   absl::StatusOr<ArrowCell> ReadValue(uint64_t row);
-  absl::StatusOr<uint64_t> ReadId(uint64_t row);
+  absl::StatusOr<absl::int128> ReadIdValue(uint64_t row, IdSyntax syntax);
 
  private:
   absl::Status SeekToRow(uint64_t row);

@@ -3,8 +3,6 @@
 #include <bit>
 #include <cstring>
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 
 namespace flashvec {
@@ -87,11 +85,10 @@ void DecodeIds(ScalarType type, const char* bytes, std::span<uint64_t> output) {
   DecodeValues<uint32_t>(bytes, output);
 }
 
-absl::StatusOr<uint64_t> ParseId(std::string_view text) {
-  if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
-  if (int64_t id = 0; absl::SimpleAtoi(text, &id)) return static_cast<uint64_t>(id);
-  return absl::InvalidArgumentError(
-      absl::StrCat("id '", absl::CHexEscape(text.substr(0, 64)), "' is not a 64-bit integer"));
+absl::int128 DecodeIdValue(ScalarType type, const char* bytes) {
+  uint64_t id = 0;
+  DecodeIds(type, bytes, {&id, 1});
+  return type.kind == Kind::kSigned ? absl::int128(static_cast<int64_t>(id)) : absl::int128(id);
 }
 
 }  // namespace flashvec

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <string_view>
 
+#include <absl/numeric/int128.h>
 #include <absl/status/statusor.h>
 
 #include "dataset/vector_reader.h"
@@ -36,7 +36,7 @@ absl::Status ValidateIdType(ScalarType type);
 void DecodeComponents(ElementType type, const char* bytes, std::span<float> output);
 void DecodeIds(ScalarType type, const char* bytes, std::span<uint64_t> output);
 
-// Parses a signed or unsigned 64-bit decimal. The error quotes `text`.
-absl::StatusOr<uint64_t> ParseId(std::string_view text);
+// The value of the one id at `bytes`; see id_value.h.
+absl::int128 DecodeIdValue(ScalarType type, const char* bytes);
 
 }  // namespace flashvec

@@ -7,7 +7,7 @@
 #include <absl/strings/str_format.h>
 
 #include "dataset/format_reader.h"
-#include "dataset/input_listing.h"
+#include "dataset/input_selection.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -62,10 +62,6 @@ class CanonicalizingReader final : public VectorReader {
     return AddPathToError(ReadCanonicalRows(range), path_);
   }
 
-  absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() override {
-    return AddPathToError(reader_->FindFloatIdCandidates(), path_);
-  }
-
  private:
   absl::StatusOr<VectorBatch> ReadCanonicalRows(const RowRange& range) {
     ASSIGN_OR_RETURN(VectorBatch batch, reader_->ReadRows(range));
@@ -101,6 +97,7 @@ absl::Status AppendBatch(VectorBatch batch, VectorBatch& result) {
   }
   result.vectors.AppendRows(batch.vectors);
   result.ids.insert(result.ids.end(), batch.ids.begin(), batch.ids.end());
+  result.id_range.AddRange(batch.id_range);
   std::ranges::move(batch.attribute_tuples, std::back_inserter(result.attribute_tuples));
   return absl::OkStatus();
 }
@@ -111,15 +108,6 @@ absl::StatusOr<std::unique_ptr<VectorReader>> VectorReader::Open(
     const InputFile& file, const VectorReaderOptions& options) {
   ASSIGN_OR_RETURN(auto reader, AddPathToError(OpenFormatReader(file, options), file.path));
   return std::make_unique<CanonicalizingReader>(std::move(reader), file.path, options);
-}
-
-absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern) {
-  ASSIGN_OR_RETURN(std::vector<std::string> paths,
-                   InputListing(pattern.filesystem).ExpandPattern(pattern.path));
-  std::vector<InputFile> files;
-  files.reserve(paths.size());
-  for (std::string& path : paths) files.push_back({pattern.filesystem, std::move(path)});
-  return files;
 }
 
 absl::StatusOr<VectorBatch> ReadVectors(const InputFile& pattern,

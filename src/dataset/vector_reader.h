@@ -21,6 +21,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "dataset/id_value.h"
 #include "dataset/input_file.h"
 #include "index/metric.h"
 #include "util/matrix.h"
@@ -73,8 +74,8 @@ struct VectorSchema {
   // Empty in a format without columns, and in a file without rows.
   std::string embedding_column;
   bool has_ids = false;
-  // If no id column was found: the columns that could hold ids under another name.
-  std::vector<std::string> id_candidates;
+  // The columns besides the embeddings and the ids. In JSON Lines, those of the first row.
+  std::vector<std::string> other_columns;
   // If no id column was found: the first value of an unnamed pandas index that counts the rows.
   uint64_t row_counter_start = 0;
 };
@@ -100,6 +101,7 @@ struct VectorBatch {
   std::vector<uint64_t> ids;  // [row_count] if the schema has ids, otherwise empty
   // [row_count] if there are attribute columns; see index/attributes/attribute_tuple.h.
   std::vector<std::string> attribute_tuples;
+  IdRange id_range;
 };
 
 // Not thread-safe; open one reader per thread.
@@ -119,16 +121,7 @@ class VectorReader {
   // Reads a range that SplitRows returned for this file, or a prefix of one. In every format but
   // JSON Lines, any other range within the file is also valid.
   virtual absl::StatusOr<VectorBatch> ReadRows(const RowRange& range) = 0;
-
-  // Returns the columns, other than attributes, whose floating-point values could be ids. Scans
-  // the whole of a JSON Lines file.
-  virtual absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() {
-    return std::vector<std::string>();
-  }
 };
-
-// Returns the files that `pattern.path` names; see InputListing::ExpandPattern.
-absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern);
 
 // Reads the first `max_row_count` rows of the files that `pattern` names (see ExpandInputPattern),
 // concatenated. They must agree in dimension and in whether they have ids.

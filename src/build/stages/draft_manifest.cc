@@ -54,6 +54,7 @@ void AddInputSource(const pb::BuildSpec& spec, pb::InputSource& source) {
 void AddListOptions(const pb::BuildSpec& spec, pb::BuildOptions& options) {
   options.set_encoding(spec.encoding());
   options.set_copies(spec.copies());
+  options.set_omit_precise_lists(spec.omit_precise_lists());
   options.set_list_bytes(spec.list_bytes());
   options.set_bits_per_dimension(spec.bits_per_dimension());
   options.set_partition_vector_count(spec.partition_vector_count());
@@ -67,9 +68,7 @@ void SetShardOptions(const pb::BuildSpec& spec, pb::BuildOptions& options) {
   if (spec.has_home_skipped_share()) options.set_home_skipped_share(spec.home_skipped_share());
 }
 
-absl::Status AddStoredRows(BuildHistory& history, const pb::Blob& input_blob,
-                           pb::StoredRows& rows) {
-  ASSIGN_OR_RETURN(const auto input, history.reader().ReadMessage<pb::Snapshot>(input_blob));
+absl::Status AddStoredRows(BuildHistory& history, const pb::Snapshot& input, pb::StoredRows& rows) {
   ASSIGN_OR_RETURN(const BlobSet* blobs, GetStoredRowBlobs(history));
   const pb::Snapshot snapshot =
       DescribeStoredRows(input, blobs->Find(pb::BLOB_STORED_ROWS), history.reader());
@@ -105,7 +104,12 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   }
   ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
   *manifest.mutable_snapshot() = reader.GetObjectRef(snapshot);
-  RETURN_IF_ERROR(AddStoredRows(history, snapshot, *manifest.mutable_stored_rows()));
+  ASSIGN_OR_RETURN(const auto input, reader.ReadMessage<pb::Snapshot>(snapshot));
+  ASSIGN_OR_RETURN(const bool has_signed_ids, HasSignedIds(history));
+  manifest.set_has_signed_ids(has_signed_ids);
+  manifest.set_base_revision(history.spec().input_revision());
+  manifest.set_has_explicit_ids(input.has_ids());
+  RETURN_IF_ERROR(AddStoredRows(history, input, *manifest.mutable_stored_rows()));
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(*manifest.mutable_codec(), reader.ReadMessage<pb::Codec>(codec));
 

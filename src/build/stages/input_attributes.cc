@@ -2,10 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <iterator>
 #include <map>
-#include <regex>
-#include <set>
 #include <span>
 #include <utility>
 
@@ -20,45 +17,9 @@
 namespace flashvec {
 namespace {
 
-// Large enough for a foreign key, such as seller_id, to repeat.
-constexpr uint64_t kIdSampleRowCount = 16384;
-
 std::string_view GetKey(std::string_view tuple, int column_index) {
   for (int i = 0; i < column_index; ++i) ConsumeKey(tuple);
   return ConsumeKey(tuple);
-}
-
-// Prices and times are distinct too, so the name must suggest an id.
-bool IsIdentifierName(const std::string& name) {
-  static const std::regex kCamelCaseBoundary("([a-z])([A-Z])");
-  static const std::regex kLastWord(
-      "(^|[-_. ])((?!(bid|paid|grid)s?$)[a-z]*id|item|product|video|doc|ad|article|listing|"
-      "idx|index|key|pk|no|nr|num|number|code|sku|asin|ean|upc|gtin|isbn)s?$",
-      std::regex::icase);
-  return std::regex_search(std::regex_replace(name, kCamelCaseBoundary, "$1_$2"), kLastWord);
-}
-
-absl::StatusOr<std::vector<std::string>> ReadFirstTuples(const pb::Snapshot& snapshot,
-                                                         ObjectStore& store,
-                                                         int64_t max_decoder_bytes) {
-  std::vector<std::string> tuples;
-  for (const pb::SnapshotFile& file : snapshot.files()) {
-    ASSIGN_OR_RETURN(const auto reader, OpenReader(snapshot, file.file().uri(), store,
-                                                   max_decoder_bytes, file.file().size()));
-    for (const pb::SnapshotRange& range : file.ranges()) {
-      ASSIGN_OR_RETURN(VectorBatch batch, reader->ReadRows(MakeRowRange(range)));
-      std::ranges::move(batch.attribute_tuples, std::back_inserter(tuples));
-      if (tuples.size() >= kIdSampleRowCount) return tuples;
-    }
-  }
-  return tuples;
-}
-
-// Whether nine tenths of the rows have distinct values.
-bool HasDistinctValues(std::span<const std::string> tuples, int column_index) {
-  std::set<std::string_view> keys;
-  for (const std::string& tuple : tuples) keys.insert(GetKey(tuple, column_index));
-  return keys.size() > 1 && keys.size() * 10 >= tuples.size() * 9;
 }
 
 // Whether attribute `column_index` is never `directory_key` in `files`, but is another value of its
@@ -99,28 +60,6 @@ std::string GetPartitionDirectory(const std::string& uri, std::string_view colum
 }
 
 }  // namespace
-
-absl::Status CheckAttributesHoldNoIds(const pb::Snapshot& snapshot, ObjectStore& store,
-                                      uint64_t memory_bytes) {
-  const auto& columns = snapshot.attribute_columns();
-  if (snapshot.has_ids() || snapshot.ignores_id_column() ||
-      std::ranges::none_of(columns, IsIdentifierName)) {
-    return absl::OkStatus();
-  }
-  const auto check_sample = [&](size_t, int64_t max_decoder_bytes) -> absl::Status {
-    ASSIGN_OR_RETURN(const auto tuples, ReadFirstTuples(snapshot, store, max_decoder_bytes));
-    std::vector<std::string> names;
-    for (int index = 0; index < columns.size(); ++index) {
-      if (IsIdentifierName(columns[index]) && HasDistinctValues(tuples, index)) {
-        names.push_back(columns[index]);
-      }
-    }
-    if (names.empty()) return absl::OkStatus();
-    return absl::InvalidArgumentError(absl::StrCat(
-        snapshot.files(0).file().uri(), " has no column 'id', but ", DescribeIdCandidates(names)));
-  };
-  return DecodeInParallel(/*count=*/1, /*max_thread_count=*/1, memory_bytes, check_sample);
-}
 
 absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,
                                            pb::Snapshot& snapshot,

@@ -13,11 +13,6 @@
 
 namespace flashvec {
 
-// Returns INVALID_ARGUMENT if row indices would be the ids by default, although an attribute is
-// named like an id and has mostly distinct values.
-absl::Status CheckAttributesHoldNoIds(const pb::Snapshot& snapshot, ObjectStore& store,
-                                      uint64_t memory_bytes);
-
 // A directory such as country=all is not a partition if its files store only other values. The
 // attribute is then null in the files that lack it, however the rows are divided into files.
 absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,

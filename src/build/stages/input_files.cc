@@ -1,29 +1,27 @@
 #include "build/stages/input_files.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
-#include <filesystem>
-#include <map>
 #include <regex>
 #include <set>
 
 #include <absl/strings/match.h>
-#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/strip.h>
 
-#include "dataset/export_completeness.h"
-#include "dataset/file_order.h"
 #include "dataset/input_listing.h"
-#include "dataset/part_numbers.h"
-#include "dataset/table_format.h"
+#include "dataset/input_selection.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-std::string GetScheme(const std::string& uri) { return uri.starts_with('/') ? "" : "s3://"; }
+std::vector<std::string> GetUris(std::span<const InputFile> files) {
+  std::vector<std::string> uris;
+  for (const InputFile& file : files) {
+    uris.push_back(file.path.starts_with('/') ? file.path : "s3://" + file.path);
+  }
+  return uris;
+}
 
 // Whether a partition directory of `uri` may hold another kind of vector than `item_uris`: it has
 // none of them, or it is named like "type=user" and lacks some.
@@ -51,12 +49,9 @@ absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
                                      const std::vector<std::string>& uris, ObjectStore& store) {
   const std::string& queries = spec.queries_file();
   if (queries.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(queries));
-  ASSIGN_OR_RETURN(const auto paths, InputListing(pattern.filesystem).ExpandPattern(pattern.path));
+  ASSIGN_OR_RETURN(const std::vector<std::string> log_uris, ListQueryFiles(spec, store));
   std::set<std::string> query_files;
-  for (const std::string& path : paths) {
-    query_files.insert(GetFileIdentity(GetScheme(queries) + path));
-  }
+  for (const std::string& uri : log_uris) query_files.insert(GetFileIdentity(uri));
 
   std::vector<std::string> item_uris;
   std::vector<std::string> query_uris;
@@ -74,7 +69,7 @@ absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
       continue;
     }
     return absl::InvalidArgumentError(
-        absl::StrFormat("the input includes the query file %s; move it or select only the items, "
+        absl::StrFormat("the input includes the query file %s; omit it with --exclude, "
                         "or to index it, pass a copy of it as --queries",
                         uri));
   }
@@ -83,53 +78,31 @@ absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
 
 }  // namespace
 
-std::string GetFileIdentity(const std::string& uri) {
-  struct stat status{};
-  if (!uri.starts_with('/') || stat(uri.c_str(), &status) != 0) return uri;
-  // Some network filesystems, which have no hard links, repeat inode numbers.
-  if (S_ISREG(status.st_mode) && status.st_nlink > 1) {
-    return absl::StrCat(status.st_dev, ":", status.st_ino);
+absl::StatusOr<std::vector<std::string>> ListInputFiles(const pb::BuildSpec& spec,
+                                                        ObjectStore& store) {
+  std::vector<InputFile> patterns;
+  for (const std::string& input : spec.inputs()) {
+    ASSIGN_OR_RETURN(patterns.emplace_back(), store.ResolveInput(input));
   }
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::canonical(uri, error);
-  return error ? uri : path.string();
+  const v1::InputOptions& options = spec.input_options();
+  const InputSelectionOptions selection{
+      .exclude_globs = {options.exclude_globs().begin(), options.exclude_globs().end()},
+      .allows_incomplete_export = options.allow_incomplete_export(),
+      .allows_table_files = options.allow_table_files(),
+      .sorts_numerically = options.file_order() == v1::FILE_ORDER_NUMERIC,
+      .ids_path = std::string(absl::StripPrefix(spec.ids_file(), "s3://"))};
+  ASSIGN_OR_RETURN(const std::vector<InputFile> files, SelectInputFiles(patterns, selection));
+  std::vector<std::string> uris = GetUris(files);
+  RETURN_IF_ERROR(CheckQueriesAreNotItems(spec, uris, store));
+  return uris;
 }
 
-absl::StatusOr<InputUris> ListInputFiles(const pb::BuildSpec& spec, ObjectStore& store) {
-  InputUris uris;
-  std::map<std::string, InputListing> listing_by_scheme;
-  for (const std::string& input : spec.inputs()) {
-    ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(input));
-    const std::string scheme = GetScheme(input);
-    InputListing& listing = listing_by_scheme.try_emplace(scheme, pattern.filesystem).first->second;
-    ASSIGN_OR_RETURN(const std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
-    for (const std::string& path : paths) uris.selected.push_back(scheme + path);
-  }
-
-  const v1::InputOptions& options = spec.input_options();
-  const bool is_one_named_file = uris.selected.size() == 1 && uris.selected[0] == spec.inputs(0);
-  for (auto& [scheme, listing] : listing_by_scheme) {
-    if (!options.allow_table_files()) RETURN_IF_ERROR(CheckNotInTable(listing));
-    if (!options.allow_incomplete_export() && !is_one_named_file) {
-      RETURN_IF_ERROR(CheckExportIsComplete(listing));
-    }
-    for (const auto& file : listing.skipped_files()) uris.skipped.push_back(scheme + file.path());
-  }
-
-  if (!spec.ids_file().empty()) {
-    const std::string ids_file = GetFileIdentity(spec.ids_file());
-    std::erase_if(uris.selected,
-                  [&](const std::string& uri) { return GetFileIdentity(uri) == ids_file; });
-  }
-  const std::set<std::string> selected_uris(uris.selected.begin(), uris.selected.end());
-  std::erase_if(uris.skipped, [&](const std::string& uri) {
-    return uri == spec.ids_file() || uri == spec.queries_file() || selected_uris.contains(uri);
-  });
-  RETURN_IF_ERROR(CheckQueriesAreNotItems(spec, uris.selected, store));
-  if (options.file_order() == v1::FILE_ORDER_NUMERIC) {
-    std::ranges::stable_sort(uris.selected, {}, MakeNumericSortKey);
-  }
-  return uris;
+absl::StatusOr<std::vector<std::string>> ListQueryFiles(const pb::BuildSpec& spec,
+                                                        ObjectStore& store) {
+  ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(spec.queries_file()));
+  const auto& globs = spec.input_options().exclude_globs();
+  ASSIGN_OR_RETURN(const auto files, ExpandInputPattern(pattern, {globs.begin(), globs.end()}));
+  return GetUris(files);
 }
 
 }  // namespace flashvec

@@ -11,18 +11,14 @@
 
 namespace flashvec {
 
-struct InputUris {
-  // In the order in which their rows are concatenated.
-  std::vector<std::string> selected;
-  // Other files in the input's directories, except the id and query files.
-  std::vector<std::string> skipped;
-};
+// Returns the URIs of the vector files of `spec.inputs`, in the order in which their rows are
+// concatenated. Errors are those of SelectInputFiles, and INVALID_ARGUMENT for a query file among
+// them.
+absl::StatusOr<std::vector<std::string>> ListInputFiles(const pb::BuildSpec& spec,
+                                                        ObjectStore& store);
 
-// Returns a key that is equal for the URIs of one file, also through symbolic and hard links.
-std::string GetFileIdentity(const std::string& uri);
-
-// Expands the inputs of `spec`. Returns INVALID_ARGUMENT for the files of a table format and for an
-// incomplete export, unless the input options allow them.
-absl::StatusOr<InputUris> ListInputFiles(const pb::BuildSpec& spec, ObjectStore& store);
+// Likewise for `spec.queries_file`; see ExpandInputPattern.
+absl::StatusOr<std::vector<std::string>> ListQueryFiles(const pb::BuildSpec& spec,
+                                                        ObjectStore& store);
 
 }  // namespace flashvec

@@ -41,12 +41,12 @@ absl::Status PinQueryLog(TaskContext& context, const pb::BuildLayout& layout) {
   // Unlike the input, a sample of queries need not be complete or ordered.
   pb::BuildSpec log_spec;
   log_spec.add_inputs(context.spec().queries_file());
+  log_spec.set_queries_file(context.spec().queries_file());
   log_spec.set_worker_memory_bytes(context.spec().worker_memory_bytes());
   v1::InputOptions& options = *log_spec.mutable_input_options();
   options.set_file_order(v1::FILE_ORDER_LISTED);
   options.set_use_row_index_ids(true);
-  options.set_allow_incomplete_export(true);
-  options.set_allow_table_files(true);
+  *options.mutable_exclude_globs() = context.spec().input_options().exclude_globs();
   std::vector<std::string> warnings;
   ASSIGN_OR_RETURN(const pb::Snapshot log, PinSnapshot(log_spec, context.store(), warnings,
                                                        context.spec().embedding_column()));

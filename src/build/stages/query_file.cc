@@ -10,6 +10,7 @@
 
 #include "build/stages/parallel_decoding.h"
 #include "build/task/task_limits.h"
+#include "dataset/input_selection.h"
 #include "dataset/vector_reader.h"
 #include "util/status_macros.h"
 
@@ -80,7 +81,9 @@ absl::Status ReadRanges(std::span<const FileRange> ranges, const VectorReaderOpt
 absl::StatusOr<Matrix> ReadQueryFiles(const InputFile& pattern, Metric metric, size_t dimension,
                                       size_t max_value_count, const pb::BuildSpec& spec) {
   const size_t max_row_count = max_value_count / dimension;
-  ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
+  const auto& globs = spec.input_options().exclude_globs();
+  ASSIGN_OR_RETURN(const std::vector<InputFile> files,
+                   ExpandInputPattern(pattern, {globs.begin(), globs.end()}));
   const VectorReaderOptions options{.metric = metric,
                                     .preferred_embedding_column = spec.embedding_column(),
                                     .is_query_log = true,

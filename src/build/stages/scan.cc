@@ -42,6 +42,7 @@ absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectS
   }
   ASSIGN_OR_RETURN(pb::Snapshot snapshot, ReadVersionSnapshot(store, base));
   RETURN_IF_ERROR(CheckSnapshotUnchanged(snapshot, store));
+  snapshot.set_has_signed_ids(base.has_signed_ids());
   return snapshot;
 }
 
@@ -75,11 +76,12 @@ class RowScanner {
   absl::Status AddBatch(const InputBatch& batch) {
     pb::TaskSummary& summary = context_.summary();
     AddRowsToDigest(batch, *summary.mutable_row_digest());
+    summary.set_min_id(std::min(summary.min_id(), batch.id_range.min_id));
+    summary.set_max_id(std::max(summary.max_id(), batch.id_range.max_id));
     RETURN_IF_ERROR(attributes_.AddBatch(batch));
     for (size_t row = 0; row < batch.ids.size(); ++row) {
       const uint64_t id = batch.ids[row];
       AddToDigest(id, *summary.mutable_id_digest());
-      summary.set_max_id(std::max(summary.max_id(), id));
       RETURN_IF_ERROR(AddId(id, batch.first_row + row));
       RETURN_IF_ERROR(AddToSamples(batch, row));
     }
@@ -212,6 +214,8 @@ absl::StatusOr<StagePlan> PlanCheckIdsStage(BuildHistory& history) {
     return absl::FailedPreconditionError(absl::StrCat(
         "the shuffle delivered ", id_count, " ids, expected ", history.layout().vector_count()));
   }
+  ASSIGN_OR_RETURN(const IdRange id_range, GetScannedIdRange(history));
+  RETURN_IF_ERROR(id_range.CheckFitsOneType());
   StageBuilder stage(history, pb::STAGE_CHECK_IDS);
   stage.AddKeyedTasks(pb::TASK_CHECK_IDS, history.layout().id_bucket_count(),
                       [&](pb::TaskInput& task) {

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include <absl/strings/str_cat.h>
-#include <absl/strings/strip.h>
 #include <arrow/filesystem/filesystem.h>
 
 #include "build/planning/build_layout.h"
@@ -22,7 +21,6 @@
 #include "build/task/stored_rows.h"
 #include "build/verification/multiset_digest.h"
 #include "dataset/arrow_status.h"
-#include "dataset/export_completeness.h"
 #include "dataset/file_order.h"
 #include "dataset/format_reader.h"
 #include "dataset/id_reader.h"
@@ -82,10 +80,6 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
                    OpenReader(snapshot, uri, store, max_decoder_bytes, result.file.file().size()));
   result.schema = reader->schema();
   if (result.schema.dimension == 0) return absl::OkStatus();
-  if (!snapshot.ignores_id_column() && !result.schema.has_ids &&
-      result.schema.id_candidates.empty()) {
-    ASSIGN_OR_RETURN(result.schema.id_candidates, reader->FindFloatIdCandidates());
-  }
   ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(result.schema.dimension)));
   for (const RowRange& range : ranges) {
     pb::SnapshotRange& pinned = *result.file.add_ranges();
@@ -148,9 +142,9 @@ void ChoosePartitionTypes(const std::vector<std::string>& uris,
 }
 
 // Row indices must not silently replace ids that a file holds under another name.
-absl::Status CheckNoIdCandidates(const std::string& uri, const VectorSchema& schema,
+absl::Status CheckNoOtherColumns(const std::string& uri, const VectorSchema& schema,
                                  uint64_t first_row) {
-  std::vector<std::string> names = schema.id_candidates;
+  std::vector<std::string> names = schema.other_columns;
   if (schema.row_counter_start != 0 && schema.row_counter_start != first_row) {
     names.emplace_back(kUnnamedPandasIndex);
   }
@@ -170,7 +164,7 @@ absl::Status CheckSameKindOfEmbedding(const InspectedFile& file, const VectorSch
   }
   return absl::InvalidArgumentError(absl::StrCat(
       file.file.file().uri(), " has its vectors in '", name, "', but an earlier file in '",
-      first_name, "'; select the files of one kind with a glob, or give the columns one name"));
+      first_name, "'; omit the files of one kind with --exclude, or give the columns one name"));
 }
 
 absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
@@ -192,7 +186,9 @@ absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
   } else if (element_type != snapshot.element_type()) {
     snapshot.set_element_type(static_cast<uint32_t>(ElementType::kFloat32));
   }
-  RETURN_IF_ERROR(CheckNoIdCandidates(uri, schema, snapshot.vector_count()));
+  if (!schema.has_ids && !snapshot.ignores_id_column()) {
+    RETURN_IF_ERROR(CheckNoOtherColumns(uri, schema, snapshot.vector_count()));
+  }
   inspected.file.set_first_row(snapshot.vector_count());
   snapshot.set_vector_count(snapshot.vector_count() + inspected.row_count);
   *snapshot.add_files() = std::move(inspected.file);
@@ -231,18 +227,24 @@ absl::StatusOr<InputBatch> ReadBatch(const pb::Snapshot& snapshot, const pb::Sna
                                      const pb::SnapshotRange& range, Metric metric,
                                      VectorReader& reader, ObjectStore& store) {
   ASSIGN_OR_RETURN(VectorBatch rows, reader.ReadRows(MakeRowRange(range)));
-  InputBatch batch{file.first_row() + range.first_row(), std::move(rows.ids), rows.vectors,
-                   std::move(rows.vectors), std::move(rows.attribute_tuples)};
+  InputBatch batch{file.first_row() + range.first_row(),
+                   std::move(rows.ids),
+                   rows.vectors,
+                   std::move(rows.vectors),
+                   std::move(rows.attribute_tuples),
+                   rows.id_range};
   for (size_t row = 0; row < range.row_count(); ++row) {
     const absl::Status status = CanonicalizeVector(metric, batch.canonical_vectors.row(row));
     if (!status.ok()) return AddContext(status, DescribeRow(snapshot, batch.first_row + row));
   }
   if (snapshot.has_ids_file()) {
     ASSIGN_OR_RETURN(const InputFile ids_file, store.ResolveInput(snapshot.ids_file().uri()));
-    ASSIGN_OR_RETURN(batch.ids, ReadIds(ids_file, batch.first_row, range.row_count()));
+    ASSIGN_OR_RETURN(batch.ids,
+                     ReadIds(ids_file, batch.first_row, range.row_count(), &batch.id_range));
   } else if (!snapshot.has_ids()) {
     batch.ids.resize(range.row_count());
     std::iota(batch.ids.begin(), batch.ids.end(), batch.first_row);
+    batch.id_range.AddIds(batch.ids, /*are_signed=*/false);
   }
   return batch;
 }
@@ -273,6 +275,7 @@ absl::Status ReadStoredSnapshot(const pb::Snapshot& snapshot, Metric metric, Obj
       ASSIGN_OR_RETURN(VectorBatch rows, ReadStoredRows(store, snapshot, file, range));
       InputBatch batch{file.first_row() + range.first_row(), std::move(rows.ids), rows.vectors,
                        std::move(rows.vectors), std::move(rows.attribute_tuples)};
+      batch.id_range.AddIds(batch.ids, snapshot.has_signed_ids());
       // Under the other metrics, a valid vector is already canonical.
       for (size_t row = 0; metric == kCosine && row < range.row_count(); ++row) {
         RETURN_IF_ERROR(CanonicalizeVector(metric, batch.canonical_vectors.row(row)));
@@ -283,26 +286,15 @@ absl::Status ReadStoredSnapshot(const pb::Snapshot& snapshot, Metric metric, Obj
   return absl::OkStatus();
 }
 
-absl::Status InspectSkippedFiles(const pb::Snapshot& snapshot, const InputUris& uris,
-                                 const VectorSchema& schema, ObjectStore& store,
-                                 uint64_t memory_bytes) {
-  // A Zstandard window takes up to 128 MiB, besides the buffers and the JSON parser.
-  constexpr uint64_t kThreadMemoryBytes = uint64_t{256} << 20;
-  std::vector<std::string> local_paths;
-  std::vector<std::string> s3_paths;
-  for (const std::string& uri : uris.selected) {
-    (uri.starts_with('/') ? local_paths : s3_paths).emplace_back(absl::StripPrefix(uri, "s3://"));
+absl::Status CheckRowCount(const pb::BuildSpec& spec, const pb::Snapshot& snapshot) {
+  const v1::InputOptions& options = spec.input_options();
+  if (options.has_expected_row_count() && snapshot.vector_count() != options.expected_row_count()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the input has ", snapshot.vector_count(), " rows in ", snapshot.files_size(),
+                     " files, but --expected-rows is ", options.expected_row_count()));
   }
-  const auto inspect_file = [&](size_t index, int64_t max_decoder_bytes) -> absl::Status {
-    ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris.skipped[index]));
-    VectorReaderOptions options = MakeReaderOptions(snapshot);
-    options.max_decoder_bytes = max_decoder_bytes;
-    return CheckHoldsNoVectors(file, schema, file.path.starts_with('/') ? local_paths : s3_paths,
-                               options);
-  };
-  const size_t thread_count =
-      std::clamp<size_t>(memory_bytes / kThreadMemoryBytes, 1, kFileThreadCount);
-  return DecodeInParallel(uris.skipped.size(), thread_count, memory_bytes, inspect_file);
+  if (snapshot.vector_count() > 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat("the input has no rows: ", spec.inputs(0)));
 }
 
 }  // namespace
@@ -323,15 +315,22 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
     return absl::InvalidArgumentError("pass only one of --ids, --id-column and --row-index-ids");
   }
   snapshot.set_ignores_id_column(!spec.ids_file().empty() || options.use_row_index_ids());
-  ASSIGN_OR_RETURN(const InputUris uris, ListInputFiles(spec, store));
+  ASSIGN_OR_RETURN(const std::vector<std::string> uris, snapshot.is_query_log()
+                                                            ? ListQueryFiles(spec, store)
+                                                            : ListInputFiles(spec, store));
   ASSIGN_OR_RETURN(auto served_types, ReadServedAttributeTypes(spec, store));
-  ChoosePartitionTypes(uris.selected, std::move(served_types), snapshot, warnings);
-  std::vector<InspectedFile> files(uris.selected.size());
-  RETURN_IF_ERROR(DecodeInParallel(files.size(), kFileThreadCount, spec.worker_memory_bytes(),
-                                   [&](size_t index, int64_t max_decoder_bytes) {
-                                     return InspectFile(snapshot, uris.selected[index], store,
-                                                        max_decoder_bytes, files[index]);
-                                   }));
+  ChoosePartitionTypes(uris, std::move(served_types), snapshot, warnings);
+  std::vector<InspectedFile> files(uris.size());
+  const auto add_advice = [&](const absl::Status& status) {
+    if (!absl::IsInvalidArgument(status) || uris.size() == 1) return status;
+    return absl::InvalidArgumentError(
+        absl::StrCat(status.message(), "; omit a file that is not input with --exclude"));
+  };
+  const auto inspect_file = [&](size_t index, int64_t max_decoder_bytes) {
+    return add_advice(InspectFile(snapshot, uris[index], store, max_decoder_bytes, files[index]));
+  };
+  RETURN_IF_ERROR(
+      DecodeInParallel(files.size(), kFileThreadCount, spec.worker_memory_bytes(), inspect_file));
   VectorSchema schema;
   for (InspectedFile& file : files) {
     if (file.row_count == 0) {
@@ -339,24 +338,14 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
     } else {
       if (schema.embedding_column.empty()) schema = file.schema;
       if (!preferred_embedding_column) RETURN_IF_ERROR(CheckSameKindOfEmbedding(file, schema));
-      RETURN_IF_ERROR(AppendFile(std::move(file), snapshot));
+      RETURN_IF_ERROR(add_advice(AppendFile(std::move(file), snapshot)));
     }
   }
-  if (snapshot.vector_count() == 0) {
-    return absl::InvalidArgumentError(absl::StrCat("the input has no rows: ", spec.inputs(0)));
-  }
+  RETURN_IF_ERROR(CheckRowCount(spec, snapshot));
   if (!snapshot.has_ids()) RETURN_IF_ERROR(CheckRowPositions(snapshot, options.file_order()));
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
-  RETURN_IF_ERROR(CheckAttributesHoldNoIds(snapshot, store, spec.worker_memory_bytes()));
   RETURN_IF_ERROR(
       IgnoreContradictedDirectories(store, spec.worker_memory_bytes(), snapshot, warnings));
-  if (uris.skipped.empty()) return snapshot;
-  if (!options.allow_incomplete_export()) {
-    RETURN_IF_ERROR(InspectSkippedFiles(snapshot, uris, schema, store, spec.worker_memory_bytes()));
-  }
-  warnings.push_back(absl::StrCat(
-      "skipped ", uris.skipped.size(),
-      " of the input's files for lack of a vector file extension, such as ", uris.skipped[0]));
   return snapshot;
 }
 

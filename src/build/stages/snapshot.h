@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include "dataset/id_value.h"
 #include "flashvec/internal/build.pb.h"
 #include "flashvec/internal/snapshot.pb.h"
 #include "index/metric.h"
@@ -20,7 +21,7 @@ namespace flashvec {
 
 // Expands the inputs of `spec` and reads their headers. Returns INVALID_ARGUMENT, naming the files,
 // unless they agree with each other and with the id file and have at least one row, or if the ids
-// are ambiguous; see docs/input.md. Adds to `warnings` if it skips files.
+// are ambiguous; see docs/input.md.
 // `preferred_embedding_column` is set, possibly to an empty name, only for a query log.
 absl::StatusOr<pb::Snapshot> PinSnapshot(
     const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,
@@ -43,6 +44,7 @@ struct InputBatch {
   Matrix canonical_vectors;
   // See VectorBatch.
   std::vector<std::string> attribute_tuples;
+  IdRange id_range;
 };
 
 // Adds a hash of each row's id and stored values.

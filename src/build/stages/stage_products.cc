@@ -33,9 +33,27 @@ absl::StatusOr<pb::TaskSummary> SumScanSummaries(BuildHistory& history) {
   for (const pb::TaskSummary& summary : scan->summaries) {
     MergeDigest(summary.id_digest(), *total.mutable_id_digest());
     MergeDigest(summary.row_digest(), *total.mutable_row_digest());
-    total.set_max_id(std::max(total.max_id(), summary.max_id()));
+    total.set_max_id(
+        std::max(total.max_id(), summary.min_id() < 0 ? UINT64_MAX : summary.max_id()));
   }
   return total;
+}
+
+absl::StatusOr<IdRange> GetScannedIdRange(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  IdRange range;
+  for (const pb::TaskSummary& summary : scan->summaries) {
+    range.AddRange({summary.min_id(), summary.max_id()});
+  }
+  return range;
+}
+
+absl::StatusOr<bool> HasSignedIds(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::Blob blob, GetSnapshotBlob(history));
+  ASSIGN_OR_RETURN(const auto snapshot, history.reader().ReadMessage<pb::Snapshot>(blob));
+  ASSIGN_OR_RETURN(const IdRange range, GetScannedIdRange(history));
+  return snapshot.has_signed_ids() || range.min_id < 0 ||
+         (history.spec().prefers_signed_ids() && range.max_id <= INT64_MAX);
 }
 
 absl::StatusOr<pb::Blob> GetCodecBlob(BuildHistory& history) {

@@ -8,6 +8,7 @@
 
 #include "build/planning/build_history.h"
 #include "build/task/task_context.h"
+#include "dataset/id_value.h"
 #include "index/clustering/list_clustering.h"
 #include "index/clustering/partition_tree.h"
 #include "index/encoding/codec.h"
@@ -23,6 +24,9 @@ absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& histor
 
 // The digests and the largest id of the whole input.
 absl::StatusOr<pb::TaskSummary> SumScanSummaries(BuildHistory& history);
+absl::StatusOr<IdRange> GetScannedIdRange(BuildHistory& history);
+// See VersionManifest.has_signed_ids.
+absl::StatusOr<bool> HasSignedIds(BuildHistory& history);
 
 // Of the latest precision step.
 absl::StatusOr<pb::Blob> GetCodecBlob(BuildHistory& history);

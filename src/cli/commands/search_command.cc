@@ -3,7 +3,6 @@
 #include <deque>
 #include <filesystem>
 #include <future>
-#include <iostream>
 
 #include <absl/strings/str_format.h>
 
@@ -12,9 +11,8 @@
 #include "cli/commands/id_arguments.h"
 #include "cli/commands/query_arguments.h"
 #include "cli/output/result_writer.h"
-#include "dataset/export_completeness.h"
 #include "dataset/file_order.h"
-#include "dataset/input_listing.h"
+#include "dataset/input_selection.h"
 #include "dataset/vector_reader.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -29,6 +27,7 @@ struct SearchArguments {
   size_t concurrency = 8;
   std::string exclude_ids_file;
   std::string id_column;
+  std::vector<std::string> exclude_globs;
   std::string file_order;
   bool allows_incomplete_export = false;
   std::filesystem::path output;
@@ -58,35 +57,17 @@ CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, s
 
 // A result is identified only by the index of its query, so a missing or misplaced file would
 // attribute results to other queries.
-absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arguments,
-                                                      const VectorReaderOptions& options) {
+absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arguments) {
   const InputFile pattern = MakeLocalFile(arguments.query.queries_file);
-  InputListing listing(pattern.filesystem);
-  ASSIGN_OR_RETURN(std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
-  if (!arguments.allows_incomplete_export && paths[0] != pattern.path) {
-    RETURN_IF_ERROR(CheckExportIsComplete(listing));
-    VectorSchema schema;
-    for (size_t i = 0; i < paths.size() && schema.dimension == 0; ++i) {
-      ASSIGN_OR_RETURN(const auto reader,
-                       VectorReader::Open({pattern.filesystem, paths[i]}, options));
-      schema = reader->schema();
-    }
-    for (const auto& file : listing.skipped_files()) {
-      RETURN_IF_ERROR(
-          CheckHoldsNoVectors({pattern.filesystem, file.path()}, schema, paths, options));
-    }
-  }
-  if (const auto& skipped_files = listing.skipped_files(); !skipped_files.empty()) {
-    std::cerr << absl::StreamFormat(
-        "Warning: skipped %d of the files of --queries for lack of a vector file extension, such "
-        "as %s\n",
-        skipped_files.size(), skipped_files[0].path());
-  }
+  ASSIGN_OR_RETURN(std::vector<InputFile> files,
+                   SelectInputFiles({&pattern, 1},
+                                    {.exclude_globs = arguments.exclude_globs,
+                                     .allows_incomplete_export = arguments.allows_incomplete_export,
+                                     .allows_table_files = true,
+                                     .sorts_numerically = arguments.file_order == "numeric"}));
+  std::vector<std::string> paths(files.size());
+  std::ranges::transform(files, paths.begin(), &InputFile::path);
   if (arguments.file_order.empty()) RETURN_IF_ERROR(CheckFileOrderIsUnambiguous(paths));
-  if (arguments.file_order == "numeric") std::ranges::stable_sort(paths, {}, MakeNumericSortKey);
-  std::vector<InputFile> files;
-  files.reserve(paths.size());
-  for (const std::string& path : paths) files.push_back({pattern.filesystem, path});
   return files;
 }
 
@@ -108,7 +89,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   const VectorReaderOptions options{.embedding_column = arguments.query.embedding_column,
                                     .ignores_ids = true,
                                     .accepts_invalid_vectors = true};
-  ASSIGN_OR_RETURN(const std::vector<InputFile> query_files, ListQueryFiles(arguments, options));
+  ASSIGN_OR_RETURN(const std::vector<InputFile> query_files, ListQueryFiles(arguments));
   RETURN_IF_ERROR(CheckOutputIsNotInput(arguments, query_files));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const VectorBatch batch,
@@ -180,6 +161,11 @@ void AddSearchCommand(CommandLine& command_line) {
       .add_option("--file-order", arguments.file_order,
                   "The order of the query files: part-2 before part-10, or after it")
       ->check(CLI::IsMember({"numeric", "listed"}));
+  command
+      .add_option("--exclude", arguments.exclude_globs,
+                  "A glob of files or directories to omit from --queries; may be repeated")
+      ->allow_extra_args(false)
+      ->default_str("");
   command.add_flag("--allow-incomplete-export", arguments.allows_incomplete_export,
                    "Accept query files with temporary files or gaps in their part numbers");
   command.add_option("--concurrency", arguments.concurrency, "Queries in flight")
