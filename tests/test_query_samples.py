@@ -147,7 +147,7 @@ def test_few_queries_with_an_extreme_norm_are_omitted(cluster, tmp_path, metric,
 
 
 @pytest.mark.parametrize(
-    ("distinct_count", "repeat_count", "scale"), [(2, 200, 2000), (40, 1, 2000), (1, 200, 1e8)]
+    ("distinct_count", "repeat_count", "scale"), [(2, 200, 2000), (40, 1, 2000), (1, 200, 2e4)]
 )
 def test_extreme_norms_are_omitted_if_they_are_few_of_the_queries_or_of_the_requests(
     cluster, tmp_path, distinct_count, repeat_count, scale
@@ -163,9 +163,8 @@ def test_extreme_norms_are_omitted_if_they_are_few_of_the_queries_or_of_the_requ
         client.search("items", query, k=K, timeout=60)
     warnings = cluster.build("items", base_path, "l2", **OPTIONS)["warnings"]
     assert any("norm is extreme" in warning for warning in warnings)
-    # At 1e8, float32 distances cannot rank the rows. All rows have norm 1, so l2 ranks as ip does.
-    if scale < 1e8:
-        assert measure_recalls(client, base, extreme, K)[0].min() >= TARGET
+    # All rows have norm 1, so l2 ranks as ip does.
+    assert measure_recalls(client, base, extreme, K)[0].min() >= TARGET
 
 
 def test_k_below_the_range_is_refused_only_where_it_misses_the_target(cluster, tmp_path):

@@ -122,6 +122,7 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   CO_RETURN_IF_ERROR(co_await WaitForVersion(query));
   const VersionData& version = query.pinned.data();
   CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
+  CO_RETURN_IF_ERROR(version.distance_resolution().CheckQuery(query.request.query()));
   CO_ASSIGN_OR_RETURN(query.filter, version.CompileFilter(query.request.filter()));
   if (query.request.skip_search()) {
     WriteZeroResponse(query.pinned, query.request.k(), query.response);
