@@ -155,6 +155,7 @@ absl::StatusOr<uint64_t> PollingFollower::ReadHeadRevision(const std::string& in
   lock.lock();
   SetHeadError(log, head.status());
   if (!head.ok()) return head.status();
+  if (head->end.revision > log.head_revision) log.growth_time = start_time;
   ObserveHead(log, head->end.revision, start_time);
   return log.head_revision;
 }
@@ -165,7 +166,12 @@ void PollingFollower::SetHeadError(Log& log, const absl::Status& error) {
 }
 
 void PollingFollower::StartHeadReadIfStale(Log& log) {
-  if (log.observation_time >= GetLeaseTime() - kMaxObservationAge) {
+  const LeaseTime now = GetLeaseTime();
+  // Other nodes may have received segments that this one has missed, and pin their revisions.
+  const bool may_miss_segments =
+      disconnection_time_ &&
+      (log.observation_time < *disconnection_time_ || log.growth_time > now - kMaxStaleness);
+  if (!may_miss_segments && log.observation_time >= now - kMaxObservationAge) {
     return SetHeadError(log, absl::OkStatus());
   }
   if (log.subscriptions.empty() || std::exchange(log.is_reading_head, true)) return;
@@ -325,6 +331,7 @@ void PollingFollower::AddReports(bool may_have_new_leader, pb::PollLogsRequest& 
 
 void PollingFollower::AcceptResponse(const pb::PollLogsResponse& response, bool is_new_leader) {
   std::unique_lock lock(mutex_);
+  disconnection_time_.reset();
   if (is_new_leader) {
     leader_time_ = LeaseTime::min();
     for (auto& [index, log] : logs_) {
@@ -352,6 +359,13 @@ void PollingFollower::AcceptResponse(const pb::PollLogsResponse& response, bool 
   }
 }
 
+void PollingFollower::RecordDisconnection() {
+  const std::lock_guard lock(mutex_);
+  if (disconnection_time_) return;
+  disconnection_time_ = GetLeaseTime();
+  for (auto& [index, log] : logs_) StartHeadReadIfStale(log);
+}
+
 void PollingFollower::PollUntilStopped(const std::stop_token& stop_token) {
   pb::PollLogsRequest request;
   request.set_follower_id(GenerateRandomId());
@@ -371,7 +385,10 @@ void PollingFollower::PollUntilStopped(const std::stop_token& stop_token) {
     const LeaseTime send_time = GetLeaseTime();
     const absl::StatusOr<pb::PollLogsResponse> response = client_.PollLogs(request, cancellation);
     has_poll_failed = !response.ok() && !cancellation.stop_requested();
-    if (has_poll_failed) SleepUnlessStopped(kPollRetryDelay, stop_token);
+    if (has_poll_failed) {
+      RecordDisconnection();
+      SleepUnlessStopped(kPollRetryDelay, stop_token);
+    }
     if (response.ok()) {
       AcceptResponse(*response, response->cursor().feed_id() != request.cursor().feed_id());
       *request.mutable_cursor() = response->cursor();

@@ -60,6 +60,8 @@ class PollingFollower final : public LogFollower {
     bool is_verified = false;
     // Of the latest observation of the head.
     LeaseTime observation_time = LeaseTime::min();
+    // When the store last showed a revision that no leader had sent.
+    LeaseTime growth_time = LeaseTime::min();
     bool is_reading_head = false;
     absl::Status head_error;
     // From the leader and not yet applied by every subscription, by last revision.
@@ -75,6 +77,7 @@ class PollingFollower final : public LogFollower {
   void ReadAndApply(Subscription& subscription, uint64_t head_revision);
   void ApplySegments(Subscription& subscription,
                      std::span<const std::shared_ptr<const Segment>> segments, absl::Status status);
+  void RecordDisconnection();
   void MaintainLogs();
 
   // These require `mutex_`.
@@ -98,6 +101,8 @@ class PollingFollower final : public LogFollower {
   std::set<Log*> changed_logs_;
   // Every verified `leader_revision` has the writes that were acknowledged before this time.
   LeaseTime leader_time_ = LeaseTime::min();
+  // Since when polls have failed.
+  std::optional<LeaseTime> disconnection_time_;
   // Ends the running poll, so that the next one brings a changed report.
   std::stop_source poll_cancellation_;
 

@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "flashvec/internal/peer.pb.h"
 #include "rpc/request_encoding.h"
@@ -25,6 +26,24 @@ constexpr size_t kCallOverheadBytes = size_t{8} << 10;
 constexpr size_t kValidationThreadCount = 2;
 constexpr size_t kStoreThreadCount = 8;
 
+// Confined to its serving thread. Once it is answered and has no timer, any thread may destroy it.
+struct TimedCall {
+  explicit TimedCall(ServerCall call) : call(std::move(call)) {}
+
+  ServerCall call;
+  std::unique_ptr<asio::steady_timer> timer;
+};
+
+void FailAtDeadline(const std::shared_ptr<TimedCall>& timed_call, asio::io_context& context,
+                    TimePoint deadline) {
+  timed_call->timer = std::make_unique<asio::steady_timer>(context, deadline);
+  timed_call->timer->async_wait([timed_call](const asio::error_code& error) {
+    if (error) return;
+    timed_call->call.Fail(absl::DeadlineExceededError(
+        "the write log has not answered within the timeout; a write may still take effect"));
+  });
+}
+
 }  // namespace
 
 WriteService::WriteService(LogClient& client, PollingFollower& follower, ViewSource get_view)
@@ -38,23 +57,30 @@ template <typename Response>
 void WriteService::AcceptCall(const Handler& handler, asio::io_context& context,
                               std::string_view request, ServerCall server_call) {
   const size_t byte_count = request.size() + kCallOverheadBytes;
-  Call call = {std::string(request), Clock::now(), server_call.deadline()};
-  // Once it is answered, any thread may destroy it.
-  const auto shared_call = std::make_shared<ServerCall>(std::move(server_call));
-  call.on_done = [this, &context, shared_call,
-                  byte_count](const absl::StatusOr<uint64_t>& revision) {
-    asio::post(context, [shared_call, revision] {
+  const TimePoint transport_deadline = server_call.deadline();
+  const auto timed_call = std::make_shared<TimedCall>(std::move(server_call));
+  Call call = {std::string(request)};
+  call.start_timer = [=, &context, arrival_time = Clock::now()](uint32_t timeout_us) {
+    Duration timeout = std::chrono::microseconds(timeout_us);
+    if (timeout_us == 0 || timeout > kDefaultTimeout) timeout = kDefaultTimeout;
+    const TimePoint deadline = std::min(transport_deadline, arrival_time + timeout);
+    asio::post(context, [=, &context] { FailAtDeadline(timed_call, context, deadline); });
+    return deadline;
+  };
+  call.on_done = [this, &context, timed_call, byte_count](const absl::StatusOr<uint64_t>& revision) {
+    asio::post(context, [timed_call, revision] {
+      timed_call->timer.reset();
       Response response;
       response.set_revision(revision.value_or(0));
-      revision.ok() ? shared_call->Reply(response) : shared_call->Fail(revision.status());
+      revision.ok() ? timed_call->call.Reply(response) : timed_call->call.Fail(revision.status());
     });
     const std::lock_guard lock(mutex_);
     pending_bytes_ -= byte_count;
   };
   const std::lock_guard lock(mutex_);
-  if (is_stopped_) return shared_call->Fail(absl::UnavailableError("the node is shutting down"));
+  if (is_stopped_) return timed_call->call.Fail(absl::UnavailableError("the node is shutting down"));
   if (pending_bytes_ >= kMaxPendingBytes) {
-    return shared_call->Fail(absl::UnavailableError(
+    return timed_call->call.Fail(absl::UnavailableError(
         absl::StrCat("the node already has ", pending_bytes_, " bytes of unfinished writes")));
   }
   pending_bytes_ += byte_count;
@@ -108,13 +134,12 @@ absl::StatusOr<std::shared_ptr<const IndexView>> WriteService::GetIndexView(
 absl::Status WriteService::StartWrite(pb::WriteKind kind, const Call& call) {
   v1::WriteRequest request;
   RETURN_IF_ERROR(ParseCheckedRequest(call.request, request));
-  Duration timeout = std::chrono::microseconds(request.timeout_us());
-  if (timeout == Duration::zero() || timeout > kDefaultTimeout) timeout = kDefaultTimeout;
+  const TimePoint deadline = call.start_timer(request.timeout_us());
   ASSIGN_OR_RETURN(const auto index, GetIndexView(request.index()));
   ASSIGN_OR_RETURN(const LoadedVersion* version, index->SelectVersion(request.model_tag()));
   ASSIGN_OR_RETURN(pb::AppendRequest append,
                    CreateAppendRequest(kind, std::move(request), version->data->manifest()));
-  client_.StartAppend(std::move(append), std::min(call.deadline, call.arrival_time + timeout),
+  client_.StartAppend(std::move(append), deadline,
                       call.on_done);
   return absl::OkStatus();
 }
@@ -127,6 +152,7 @@ absl::Status WriteService::StartGetRevision(const Call& call) {
     call.on_done(index->min_revision);
     return absl::OkStatus();
   }
+  call.start_timer(request.timeout_us());
   const std::lock_guard lock(mutex_);
   const auto [entry, is_first] = revision_calls_.try_emplace(index->name);
   entry->second.push_back(call.on_done);

@@ -40,8 +40,8 @@ class WriteService {
 
   struct Call {
     std::string request;
-    TimePoint arrival_time;
-    TimePoint deadline;
+    // Returns the deadline for the request's `timeout_us`, at which the caller gets an error.
+    std::function<TimePoint(uint32_t timeout_us)> start_timer;
     RevisionCallback on_done;
   };
   // Calls `on_done` at some time, unless it returns an error.
