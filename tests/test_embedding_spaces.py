@@ -76,7 +76,8 @@ def test_live_sample_is_used_only_in_its_own_space(cluster, index, old_model, ne
             "recall"
         ]
         assert recall["is_verified_on_base_vectors_only"] == (model is new_model)
-    error = get_build_error(cluster, index, new_model.base_path, "ip", allow_space_change=True)
+    options = {"allow_space_change": True, "allow_schema_change": True}
+    error = get_build_error(cluster, index, new_model.base_path, "ip", **options)
     assert "live sample is from another embedding space" in error
 
 
@@ -144,7 +145,7 @@ def test_new_tag_leaves_untagged_callers_alone_and_is_reversible(
     build_version(cluster, index, new_model.base_path, model_tag="new")
     assert get_answering_version(cluster, index, old_model) == 1
     assert get_answering_version(cluster, index, new_model, model_tag="new") == 2
-    # A version without a tag would take over the untagged callers.
+    # A build without a tag is one of the default tag.
     assert "served version 1" in get_build_error(cluster, index, new_model.base_path)
     cluster.run("unpublish", index, model_tag="new")
     assert get_answering_version(cluster, index, old_model) == 1
@@ -170,66 +171,45 @@ def test_unpublish_does_not_move_untagged_callers_to_another_space(
     build_version(cluster, index, old_model.base_path, model_tag="old")
     build_version(cluster, index, new_model.base_path, model_tag="new")
     cluster.run("unpublish", index, model_tag="old")
-    with pytest.raises(flashvec.FailedPreconditionError, match="model_tag"):
+    with pytest.raises(flashvec.FailedPreconditionError, match="set-default"):
         cluster.connect().search(index, old_model.queries[0], 50, timeout=60)
     cluster.run("publish", index, 1)
     assert get_answering_version(cluster, index, old_model) == 1
 
     cluster.run("unpublish", index, model_tag="old", delete_versions=True)
     assert "--allow-space-change" in get_build_error(cluster, index, new_model.base_path)
-    assert get_default_version(cluster, "publish", index, 2) == 0
-    cluster.run("publish", index, 2, allow_space_change=True)
+    assert get_default_version(cluster, "publish", index, 2, allow_space_change=True) == 0
+    cluster.run("set-default", index, model_tag="new")
     assert get_answering_version(cluster, index, old_model) == 2
 
 
 @pytest.mark.parametrize("old_tag", ["old", ""])
-def test_allowed_move_of_untagged_callers_can_be_undone(
-    cluster, index, old_model, new_model, old_tag
-):
+def test_only_set_default_moves_untagged_callers(cluster, index, old_model, new_model, old_tag):
     index += old_tag
     build_version(cluster, index, old_model.base_path, model_tag=old_tag or None)
     build_version(cluster, index, new_model.base_path, model_tag="new")
     admin = cluster.connect_admin()
-    assert admin.unpublish(index, old_tag, allow_space_change=True).default_version == 2
-    assert admin.publish(index, 1).default_version == 1
+    with pytest.raises(flashvec.FailedPreconditionError, match="does not serve"):
+        admin.set_default(index, "other")
+    assert admin.set_default(index, "new").default_model_tag == "new"
+    version = build_version(cluster, index, old_model.base_path, model_tag=old_tag or None)
+    assert get_answering_version(cluster, index, new_model) == 2
 
-
-@pytest.mark.parametrize("command", ["build-old", "build-new", "unpublish-new"])
-def test_undo_returns_untagged_callers_after_another_command(
-    cluster, index, old_model, new_model, command
-):
-    index += command
-    build_version(cluster, index, old_model.base_path, model_tag="old")
-    build_version(cluster, index, new_model.base_path, model_tag="new")
-    cluster.run("unpublish", index, model_tag="old", allow_space_change=True)
-    if command == "build-old":
-        build_version(cluster, index, old_model.base_path, model_tag="old")
-        assert get_default_version(cluster, "versions", index) == 2
-    elif command == "build-new":
-        build_version(cluster, index, new_model.base_path, model_tag="new", allow_space_change=True)
-    else:
-        cluster.run("unpublish", index, model_tag="new")
-    cluster.run("publish", index, 1)
-    assert get_answering_version(cluster, index, old_model) == 1
-
-
-def test_undo_needs_an_option_after_a_rollback_to_another_space(
-    cluster, index, old_model, new_model
-):
-    build_version(cluster, index, old_model.base_path, model_tag="blue")
-    build_version(cluster, index, new_model.base_path, model_tag="green")
-    build_version(cluster, index, old_model.base_path, model_tag="green", allow_space_change=True)
-    assert get_default_version(cluster, "unpublish", index, model_tag="blue") == 3
-    cluster.run("rollback", index, model_tag="green")
-    assert get_default_version(cluster, "publish", index, 1) == 2
-    cluster.run("publish", index, 1, allow_space_change=True)
-    assert get_answering_version(cluster, index, old_model) == 1
+    admin.unpublish(index, "new")
+    with pytest.raises(flashvec.FailedPreconditionError, match="set-default"):
+        cluster.connect().search(index, new_model.queries[0], 50, timeout=60)
+    cluster.run("set-default", index, model_tag=old_tag)
+    assert get_answering_version(cluster, index, old_model) == version
 
 
 def test_reused_tag_name_does_not_move_untagged_callers(cluster, index, old_model, new_model):
     for model_tag in ("blue", "green"):
         build_version(cluster, index, old_model.base_path, model_tag=model_tag)
-    assert get_default_version(cluster, "unpublish", index, model_tag="blue") == 2
+    assert get_default_version(cluster, "unpublish", index, model_tag="blue") == 0
+    assert "--allow-space-change" in get_build_error(
+        cluster, index, new_model.base_path, model_tag="blue"
+    )
+    cluster.run("set-default", index, model_tag="green")
     build_version(cluster, index, new_model.base_path, model_tag="blue")
     assert get_answering_version(cluster, index, old_model) == 2
 

@@ -85,6 +85,7 @@ def test_both_model_tags_are_served_during_a_rollover(index):
     with pytest.raises(flashvec.FailedPreconditionError, match='serves "new", "old"'):
         index.check_queries(model_tag="other")
 
+    index.admin.set_default(index.name, "new")
     index.admin.unpublish(index.name, "old")
     with pytest.raises(flashvec.FailedPreconditionError):
         index.check_queries(model_tag="old")

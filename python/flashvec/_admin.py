@@ -34,6 +34,7 @@ from flashvec.v1 import input_pb2, metric_pb2
 Response = TypeVar("Response", bound=Message)
 
 _METRICS = {
+    None: metric_pb2.METRIC_UNSPECIFIED,
     "l2": metric_pb2.METRIC_L2,
     "ip": metric_pb2.METRIC_INNER_PRODUCT,
     "cosine": metric_pb2.METRIC_COSINE,
@@ -145,20 +146,23 @@ class AdminClient:
         self,
         index: str,
         inputs: PathLike | Sequence[PathLike],
-        metric: Literal["l2", "ip", "cosine"],
+        metric: Literal["l2", "ip", "cosine"] | None = None,
         *,
         ids: PathLike | None = None,
         row_index_ids: bool = False,
         file_order: Literal["numeric", "listed"] | None = None,
         allow_incomplete_export: bool = False,
         allow_table_files: bool = False,
-        attribute_columns: Sequence[str] = (),
-        selective_attribute: str = "",
+        exclude: str | Sequence[str] = (),
+        expected_rows: int | None = None,
+        attribute_columns: str | Sequence[str] | None = None,
+        selective_attribute: str | None = None,
         queries: PathLike | None = None,
         model_tag: str = "",
-        recall_target: float = 0.9,
-        k_range: tuple[int, int] = (1, 10_000),
-        max_excluded_ids: int = 10_000,
+        recall_target: float | None = None,
+        k_range: tuple[int, int] | None = None,
+        max_excluded_ids: int | None = None,
+        allow_schema_change: bool = False,
         publish: bool = True,
         request_id: str | None = None,
         **options: Any,
@@ -168,12 +172,20 @@ class AdminClient:
         `inputs` are files, directories, globs or s3:// URIs that the workers can read. `queries`
         is a sample of the query log. Repeating the call with one `request_id` returns the same
         build, unless it failed. `options` are other fields of StartBuildRequest.
+
+        `metric`, the recall promise and the columns default to those of the served version. The
+        first version of a model tag needs `metric`, and has a `recall_target` of 0.9, a `k_range`
+        of (1, 10_000) and `max_excluded_ids` of 10,000. A change that would give callers other
+        neighbors or errors needs `allow_schema_change`.
         """
         if metric not in _METRICS:
             raise InvalidArgumentError(f"metric is {metric!r}; expected l2, ip or cosine")
         if file_order not in _FILE_ORDERS:
             raise InvalidArgumentError(f"file_order is {file_order!r}; expected numeric or listed")
         locations = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
+        if isinstance(attribute_columns, str):
+            attribute_columns = attribute_columns.split(",") if attribute_columns else []
+        min_k, max_k = (None, None) if k_range is None else k_range
         request = build_pb.StartBuildRequest(
             index=index,
             request_id=request_id or uuid.uuid4().hex,
@@ -185,15 +197,19 @@ class AdminClient:
                 use_row_index_ids=row_index_ids,
                 allow_incomplete_export=allow_incomplete_export,
                 allow_table_files=allow_table_files,
+                exclude_globs=[exclude] if isinstance(exclude, str) else exclude,
+                expected_row_count=expected_rows,
                 attribute_columns=attribute_columns,
+                no_attribute_columns=attribute_columns is not None and len(attribute_columns) == 0,
                 selective_attribute=selective_attribute,
             ),
             queries_file=_resolve_location(queries),
             model_tag=model_tag,
             recall_target=recall_target,
-            min_k=k_range[0],
-            max_k=k_range[1],
+            min_k=min_k,
+            max_k=max_k,
             max_excluded_ids=max_excluded_ids,
+            allow_schema_change=allow_schema_change,
             no_publish=not publish,
             **options,
         )
@@ -235,7 +251,7 @@ class AdminClient:
         self,
         index: str,
         inputs: PathLike | Sequence[PathLike],
-        metric: Literal["l2", "ip", "cosine"],
+        metric: Literal["l2", "ip", "cosine"] | None = None,
         **options: Any,
     ) -> build_pb.BuildInfo:
         """Calls `start_build` with these arguments, and then `wait_for_build`."""
@@ -282,6 +298,7 @@ class AdminClient:
         *,
         allow_shrink: bool = False,
         allow_space_change: bool = False,
+        allow_schema_change: bool = False,
         discard_rollback_version: bool = False,
         request_id: str = "",
     ) -> admin_pb.IndexInfo:
@@ -291,6 +308,7 @@ class AdminClient:
             version=version,
             allow_shrink=allow_shrink,
             allow_space_change=allow_space_change,
+            allow_schema_change=allow_schema_change,
             discard_rollback_version=discard_rollback_version,
             request_id=request_id,
         )
@@ -316,22 +334,28 @@ class AdminClient:
         model_tag: str = "",
         *,
         delete_versions: bool = False,
-        allow_space_change: bool = False,
         request_id: str = "",
     ) -> admin_pb.IndexInfo:
         """Stops serving one model tag. Its versions stay stored unless `delete_versions` is set.
 
-        Requests without a tag move to a tag of another embedding space only with
-        `allow_space_change`, and are otherwise refused.
+        If it is the default tag, requests without a tag are then refused; see `set_default`.
         """
         request = admin_pb.UnpublishRequest(
-            index=index,
-            model_tag=model_tag,
-            delete_versions=delete_versions,
-            allow_space_change=allow_space_change,
-            request_id=request_id,
+            index=index, model_tag=model_tag, delete_versions=delete_versions, request_id=request_id
         )
         return self._change_index("Unpublish", request)
+
+    def set_default(
+        self, index: str, model_tag: str, *, allow_schema_change: bool = False, request_id: str = ""
+    ) -> admin_pb.IndexInfo:
+        """Makes requests without a model tag reach the served `model_tag`."""
+        request = admin_pb.SetDefaultTagRequest(
+            index=index,
+            model_tag=model_tag,
+            allow_schema_change=allow_schema_change,
+            request_id=request_id,
+        )
+        return self._change_index("SetDefaultTag", request)
 
     def drop_index(self, index: str, *, request_id: str = "") -> admin_pb.IndexInfo:
         """Deletes the index with all of its versions and its denylist."""

@@ -161,7 +161,8 @@ absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec) {
     return absl::InvalidArgumentError("inputs is empty");
   }
   if (spec.metric() == v1::METRIC_UNSPECIFIED || !v1::Metric_IsValid(spec.metric())) {
-    return absl::InvalidArgumentError("metric must be l2, ip or cosine");
+    return absl::InvalidArgumentError(
+        "metric must be l2, ip or cosine; the first version of a model tag needs --metric");
   }
   RETURN_IF_ERROR(ValidateRecallPromise(spec.promise()));
   RETURN_IF_ERROR(ValidateListOptions(spec));

@@ -8,6 +8,7 @@
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/record_migration.h"
 #include "catalog/records.h"
 #include "util/status_macros.h"
 
@@ -25,6 +26,7 @@ constexpr uint32_t kFirstReplicatedFormat = 3;
 template <typename Record>
 absl::StatusOr<CatalogEntry<Record>> ParseEntry(const EtcdEntry& entry) {
   ASSIGN_OR_RETURN(Record record, ParseEtcdValue<Record>(entry));
+  if constexpr (std::is_same_v<Record, pb::IndexRecord>) MigrateIndexRecord(record);
   return CatalogEntry<Record>{std::make_shared<Record>(std::move(record)), entry.mod_revision};
 }
 

@@ -5,6 +5,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "catalog/version_schema.h"
 #include "util/hash.h"
 #include "util/utf8.h"
 
@@ -14,11 +15,16 @@ namespace {
 v1::RecallSummary SummarizeRecall(const pb::VersionManifest& manifest) {
   const pb::RecallReport& report = manifest.recall_report();
   v1::RecallSummary summary;
-  summary.set_target(manifest.promise().target());
-  summary.set_quantile(manifest.promise().quantile());
   summary.set_is_verified_on_base_vectors_only(report.query_source() ==
                                                pb::QUERY_SOURCE_BASE_VECTORS);
   summary.set_query_count(report.query_count());
+  const pb::Codec& codec = manifest.codec();
+  summary.set_has_raw_lists(codec.encoding() == pb::ENCODING_RAW ||
+                            codec.precise_list_encoding() == pb::ENCODING_RAW);
+  if (!summary.has_raw_lists() && codec.dimension() > 0) {
+    summary.set_max_bits_per_dimension(
+        32.0 * std::max(codec.code_words(), codec.precise_list_code_words()) / codec.dimension());
+  }
   for (const pb::RecallAtK& measured : report.results()) {
     v1::RecallSummary::Result& result = *summary.add_results();
     result.set_k(measured.k());
@@ -59,17 +65,30 @@ bool IsDropped(const pb::IndexRecord& index) {
   return index.last_dropped_version() == index.last_reserved_version();
 }
 
-uint64_t FindServedVersion(const pb::IndexRecord& index, std::string_view model_tag) {
-  uint64_t default_version = 0;
-  std::vector<uint64_t> served_versions;
-  for (const auto& [name, tag] : index.tags()) {
-    if (tag.current_version() == 0) continue;
-    if (name == model_tag) return tag.current_version();
-    if (name == index.default_model_tag()) default_version = tag.current_version();
-    served_versions.push_back(tag.current_version());
+bool IsDefaultTag(const pb::IndexRecord& index, std::string_view model_tag) {
+  return index.default_tag_state() == pb::IndexRecord::DEFAULT_TAG_STATE_SET &&
+         index.default_model_tag() == model_tag;
+}
+
+bool ServesAnyTag(const pb::IndexRecord& index) { return FindNewestServedVersion(index) != 0; }
+
+uint64_t FindNewestServedVersion(const pb::IndexRecord& index) {
+  uint64_t version = 0;
+  for (const auto& [model_tag, tag] : index.tags()) {
+    version = std::max(version, tag.current_version());
   }
-  if (!model_tag.empty() || index.has_last_default_version()) return 0;
-  return served_versions.size() == 1 ? served_versions[0] : default_version;
+  return version;
+}
+
+uint64_t FindCurrentVersion(const pb::IndexRecord& index, std::string_view model_tag) {
+  const auto tag = index.tags().find(model_tag);
+  return tag == index.tags().end() ? 0 : tag->second.current_version();
+}
+
+uint64_t FindServedVersion(const pb::IndexRecord& index, std::string_view model_tag) {
+  if (!model_tag.empty()) return FindCurrentVersion(index, model_tag);
+  if (index.default_tag_state() != pb::IndexRecord::DEFAULT_TAG_STATE_SET) return 0;
+  return FindCurrentVersion(index, index.default_model_tag());
 }
 
 bool IsPublicationHeld(const pb::IndexRecord& index, std::string_view model_tag) {
@@ -142,20 +161,15 @@ pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
   summary.set_model_tag(manifest.model_tag());
   summary.set_input(DescribeInputs(manifest.source().inputs()));
   summary.set_request_id(manifest.request_id());
-  summary.set_metric(manifest.metric());
-  summary.set_dimension(manifest.dimension());
   summary.set_vector_count(manifest.vector_count());
-  if (manifest.promise().has_max_excluded_ids()) {
-    summary.set_max_excluded_ids(manifest.promise().max_excluded_ids());
-  }
-  summary.set_min_k(manifest.promise().min_k());
-  summary.set_max_k(manifest.promise().max_k());
+  summary.set_base_revision(manifest.base_revision());
   summary.set_manifest_key(manifest_ref.key());
   summary.set_manifest_size(manifest_ref.size());
   summary.set_manifest_checksum(manifest_ref.checksum());
   summary.set_creation_unix_seconds(
       std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
   *summary.mutable_recall() = SummarizeRecall(manifest);
+  DescribeSchema(manifest, summary);
   for (const pb::ShardRecord& shard : CreateShardRecords(manifest)) {
     summary.set_list_bytes(summary.list_bytes() + shard.list_bytes());
     *record.add_shards() = shard;

@@ -24,9 +24,16 @@ bool HasReplicaOn(const pb::ShardPlacement& placement, std::string_view node_id)
 // True until the first build after a drop reserves a version.
 bool IsDropped(const pb::IndexRecord& index);
 
-// The version that requests with `model_tag` reach, or 0. An empty tag selects the first that is
-// served of: the untagged version, the default tag, and the only tag. See also
-// IndexRecord.last_default_version.
+bool IsDefaultTag(const pb::IndexRecord& index, std::string_view model_tag);
+bool ServesAnyTag(const pb::IndexRecord& index);
+
+// The highest current version of any tag, or 0.
+uint64_t FindNewestServedVersion(const pb::IndexRecord& index);
+
+// The current version of exactly `model_tag`, or 0.
+uint64_t FindCurrentVersion(const pb::IndexRecord& index, std::string_view model_tag);
+
+// The version that requests with `model_tag` reach, or 0. An empty tag selects the default tag.
 uint64_t FindServedVersion(const pb::IndexRecord& index, std::string_view model_tag);
 
 bool IsPublicationHeld(const pb::IndexRecord& index, std::string_view model_tag);

@@ -68,8 +68,10 @@ absl::StatusOr<v1::VersionInfo> ClusterConnection::FindVersion(
   for (const v1::VersionInfo& version : index.versions()) {
     if (version.version() == selector.version) return version;
     if (selector.version != 0 || version.state() != v1::VERSION_STATE_SERVING) continue;
-    if (version.summary().model_tag() == selector.model_tag) return version;
-    if (selector.model_tag.empty() && version.version() == index.default_version()) return version;
+    if (selector.model_tag.empty() ? version.version() == index.default_version()
+                                   : version.summary().model_tag() == selector.model_tag) {
+      return version;
+    }
     is_served = true;
   }
   if (selector.version != 0) {
@@ -78,6 +80,11 @@ absl::StatusOr<v1::VersionInfo> ClusterConnection::FindVersion(
   }
   if (!is_served) {
     return absl::NotFoundError(absl::StrCat("index ", selector.index, " has no published version"));
+  }
+  if (selector.model_tag.empty()) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "index ", selector.index,
+        " does not serve a default model tag; pass --model-tag, or run `flashvec set-default`"));
   }
   return absl::FailedPreconditionError(absl::StrCat("index ", selector.index,
                                                     " does not serve the model tag \"",

@@ -7,6 +7,8 @@
 #include "build/space/query_fit.h"
 #include "build/space/row_sample.h"
 #include "build/space/space_change.h"
+#include "build/stages/check_schema.h"
+#include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "storage/objects/version_files.h"
@@ -54,6 +56,7 @@ absl::StatusOr<bool> CompareWithServedVersion(TaskContext& context, pb::RowSampl
   } else if (spec.requires_served_space()) {
     return MakeSpaceChangeError(served.version(), evidence);
   }
+  if (spec.requires_served_schema()) RETURN_IF_ERROR(CheckScannedSchema(context, served));
   absl::StatusOr<pb::RowSample> served_sample = ReadRowSample(context, served);
   if (IsMissingOrDamaged(served_sample.status())) return !evidence.empty();
   RETURN_IF_ERROR(served_sample.status());
@@ -111,6 +114,11 @@ absl::StatusOr<StagePlan> PlanCheckSpaceStage(BuildHistory& history) {
   if (!history.spec().has_base_manifest()) {
     ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
     AddBlobs(scan->blobs.Find(pb::BLOB_SAMPLED_ROWS), task);
+    if (history.spec().requires_served_schema()) {
+      AddBlobs(scan->blobs.Find(pb::BLOB_ATTRIBUTE_KEYS), task);
+      ASSIGN_OR_RETURN(const bool has_signed_ids, HasSignedIds(history));
+      task.set_has_signed_ids(has_signed_ids);
+    }
   }
   return stage.Finish();
 }

@@ -11,6 +11,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/record_migration.h"
 #include "storage/objects/object_store.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
@@ -59,6 +60,7 @@ absl::StatusOr<std::shared_ptr<Record>> ReadNewerRecord(ObjectStore& store, cons
   auto record = std::make_shared<Record>();
   if (record->ParseFromString(bytes) &&
       GetObjectName(GetRecordVersion(*record), bytes).ends_with(name)) {
+    if constexpr (std::is_same_v<Record, pb::IndexRecord>) MigrateIndexRecord(*record);
     return GetRecordVersion(*record) > known_version ? record : nullptr;
   }
   if (version <= known_version) return nullptr;

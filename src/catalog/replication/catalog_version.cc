@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
+
+#include "catalog/record_migration.h"
 
 namespace flashvec {
 namespace {
@@ -67,7 +70,9 @@ CatalogRecords DecodeRecords(const pb::CatalogRecords& message) {
   CatalogRecords records;
   records.cluster.record = std::make_shared<pb::ClusterRecord>(message.cluster());
   for (const pb::IndexRecord& index : message.indexes()) {
-    records.indexes[index.name()].record = std::make_shared<pb::IndexRecord>(index);
+    auto record = std::make_shared<pb::IndexRecord>(index);
+    MigrateIndexRecord(*record);
+    records.indexes[index.name()].record = std::move(record);
   }
   return records;
 }

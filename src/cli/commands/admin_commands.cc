@@ -190,6 +190,7 @@ void AddPublishCommand(CommandLine& command_line, v1::PublishMode mode, const st
   command.add_flag_callback(
       "--allow-space-change", [&request] { request.set_allow_space_change(true); },
       "Accept another embedding space than the served version has");
+  AddAllowSchemaChangeFlag(command, request);
 }
 
 void AddVersionCommands(CommandLine& command_line) {
@@ -213,10 +214,14 @@ void AddVersionCommands(CommandLine& command_line) {
   unpublish.add_flag_callback(
       "--delete-versions", [&request = unpublish_request] { request.set_delete_versions(true); },
       "Also delete the tag's versions, which otherwise stay stored");
-  unpublish.add_flag_callback(
-      "--allow-space-change",
-      [&request = unpublish_request] { request.set_allow_space_change(true); },
-      "Move requests without a tag to the remaining tag, even in another embedding space");
+  auto [set_default, default_request] =
+      AddIndexCall<&Admin::SetDefaultTag, v1::SetDefaultTagRequest>(
+          command_line, "set-default", "Choose the model tag that requests without one reach");
+  set_default
+      .add_option("--model-tag", *default_request.mutable_model_tag(),
+                  "A served tag, or \"\" for the versions without one")
+      ->required();
+  AddAllowSchemaChangeFlag(set_default, default_request);
   AddIndexCall<&Admin::DropIndex, v1::DropIndexRequest>(
       command_line, "drop", "Delete an index with all of its versions and its denylist");
 }

@@ -125,8 +125,10 @@ absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
   v1::StartBuildRequest request = arguments.request;
   for (const std::string& input : arguments.inputs) request.add_inputs(ResolveLocation(input));
   request.set_ids_file(ResolveLocation(request.ids_file()));
-  ASSIGN_OR_RETURN(const Metric metric, ParseMetric(arguments.metric));
-  request.set_metric(metric);
+  if (!arguments.metric.empty()) {
+    ASSIGN_OR_RETURN(const Metric metric, ParseMetric(arguments.metric));
+    request.set_metric(metric);
+  }
   request.set_min_k(arguments.k_range.min);
   request.set_max_k(arguments.k_range.max);
   return StartAndFollowBuild(global, std::move(request), arguments.detach);
@@ -179,7 +181,8 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
   command.add_option("--input", arguments.inputs, "Files, directories, globs or s3:// URIs")
       ->required()
       ->default_str("");
-  command.add_option("--metric", arguments.metric, "l2, ip or cosine")->required();
+  command.add_option("--metric", arguments.metric,
+                     "l2, ip or cosine; required for the first version of a model tag");
   command.add_option("--ids", *request.mutable_ids_file(),
                      "One id per row, as .u64bin or .npy (default: the id column or row index)");
   command.add_option("--queries", *request.mutable_queries_file(),
@@ -192,18 +195,24 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
       .add_option_function<std::vector<std::string>>(
           "--attribute-columns",
           [&request](const std::vector<std::string>& names) {
-            request.mutable_input_options()->mutable_attribute_columns()->Assign(names.begin(),
-                                                                                 names.end());
+            v1::InputOptions& options = *request.mutable_input_options();
+            for (const std::string& name : names) {
+              if (!name.empty()) options.add_attribute_columns(name);
+            }
+            options.set_no_attribute_columns(options.attribute_columns().empty());
           },
-          "Parquet and JSON Lines: the comma-separated columns that filters may name")
+          "Parquet and JSON Lines: the comma-separated columns that filters may name, or \"\"")
       ->delimiter(',')
       ->allow_extra_args(false);
   // A value with 1% of the rows then costs about as much as no filter. Its lists take flash from
   // the copies if none is spare, and ranges cost more, so set it if filters on single values are
   // common; see journal/attribute-filters.md.
-  command.add_option("--selective-attribute",
-                     *request.mutable_input_options()->mutable_selective_attribute(),
-                     "One of --attribute-columns, whose values also get lists of their own");
+  command.add_option_function<std::string>(
+      "--selective-attribute",
+      [&request](const std::string& name) {
+        request.mutable_input_options()->set_selective_attribute(name);
+      },
+      "One of --attribute-columns, whose values also get lists of their own, or \"\"");
   command.add_option("--model-tag", *request.mutable_model_tag(), "Names the embedding model");
 }
 
@@ -248,8 +257,8 @@ void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
            "The promised mean recall (default 0.9)")
       ->check(MakeRangeValidator(0.5, 0.99));
   AddField(command, "--recall-quantile", request, &Request::set_recall_quantile,
-           "The share of queries that must reach the target individually")
-      ->check(MakeRangeValidator(0.01, 0.99));
+           "The share of queries that must reach the target individually (default 0)")
+      ->check(MakeRangeValidator(0, 0.99));
   AddKRangeOption(command, "--k-range", arguments.k_range,
                   "The values of k that the recall target covers (default 1:10000)");
   AddField(command, "--max-excluded-ids", request, &Request::set_max_excluded_ids,
@@ -271,6 +280,9 @@ void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
   AddField(command, "--bits-per-dimension", request, &Request::set_bits_per_dimension,
            "Default: chosen on a sample")
       ->check(MakeRangeValidator(0.01, 32));
+  command.add_flag_callback(
+      "--no-precise-lists", [&request] { request.set_omit_precise_lists(true); },
+      "Save their drive space; queries that need them are refused");
   AddField(command, "--partition-vectors", request, &Request::set_partition_vector_count,
            "The mean number of vectors in a partition")
       ->check(is_positive);
@@ -325,6 +337,7 @@ void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
   command.add_flag_callback(
       "--allow-space-change", [&request] { request.set_allow_space_change(true); },
       "Accept another embedding space than the served version has");
+  AddAllowSchemaChangeFlag(command, request);
   AddCommonOptions(command, arguments);
 }
 
@@ -333,6 +346,10 @@ void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
 void AddBuildCommands(CommandLine& command_line) {
   auto [build, build_arguments] =
       command_line.AddCommand("build", "Build a version of an index and publish it", RunBuild);
+  build.footer(
+      "If the model tag has a served version, these options default to its values: --metric,\n"
+      "--recall-target, --recall-quantile, --k-range, --max-excluded-ids, --encoding,\n"
+      "--id-column, --embedding-column, --attribute-columns and --selective-attribute.");
   AddInputOptions(build, build_arguments);
   AddInputOverrides(build, *build_arguments.request.mutable_input_options());
   AddIndexOptions(build, build_arguments);

@@ -8,6 +8,7 @@
 #include <absl/strings/strip.h>
 
 #include "cli/cluster_connection.h"
+#include "cli/command.h"
 #include "util/random_id.h"
 
 namespace flashvec {
@@ -41,6 +42,13 @@ absl::StatusOr<Response> SendChange(const ClusterConnection& cluster,
   const absl::Status& status = response.status();
   if (!absl::IsUnavailable(status) && !absl::IsUnknown(status)) return response;
   return CreateUnknownOutcomeError(status, recovery_hint);
+}
+
+template <typename Request>
+void AddAllowSchemaChangeFlag(CLI::App& command, Request& request) {
+  command.add_flag_callback(
+      "--allow-schema-change", [&request] { request.set_allow_schema_change(true); },
+      "Accept a change that gives callers other neighbors or errors, such as another metric");
 }
 
 }  // namespace flashvec

@@ -28,6 +28,17 @@ std::string FormatTime(int64_t unix_seconds) {
                           absl::UTCTimeZone());
 }
 
+std::string FormatPrecision(const v1::RecallSummary& recall) {
+  constexpr std::string_view kSubject =
+      "Queries far from all rows, or behind many denied, excluded or filtered rows,";
+  if (recall.has_raw_lists()) return StrCat(kSubject, " are answered from raw vectors.\n");
+  if (recall.max_bits_per_dimension() == 0) return "";
+  return StrFormat(
+      "%s are refused if %.3g bits per dimension cannot rank their results. To answer all of them, "
+      "build with --encoding raw.\n",
+      kSubject, recall.max_bits_per_dimension());
+}
+
 }  // namespace
 
 std::string FormatNodes(const v1::ClusterStatus& status) {
@@ -68,7 +79,10 @@ std::string FormatIndex(const v1::IndexInfo& index) {
       notes.emplace_back("publication held");
     }
     if (index.default_version() == 0 && version.state() == v1::VERSION_STATE_SERVING) {
-      notes.emplace_back("requests without a model tag are refused");
+      notes.emplace_back("requests without a model tag are refused until `flashvec set-default`");
+    }
+    if (index.default_version() == version.version() && !summary.model_tag().empty()) {
+      notes.emplace_back("default tag");
     }
     if (summary.recall().is_verified_on_base_vectors_only()) {
       notes.emplace_back("recall verified on base vectors only");
@@ -95,11 +109,11 @@ std::string FormatRecall(const v1::RecallSummary& recall) {
          StrFormat("%.3f", result.recall_p01()), StrFormat("%.1f", result.reads_mean()),
          result.routing_bytes_mean() > 0 ? FormatBytes(result.routing_bytes_mean()) : "-"});
   }
-  return StrFormat("Recall on %d held-out %s:\n%s", recall.query_count(),
+  return StrFormat("Recall on %d held-out %s:\n%s%s", recall.query_count(),
                    recall.is_verified_on_base_vectors_only()
                        ? "base vectors only (real queries may be harder; see --queries)"
                        : "queries",
-                   FormatTable(rows));
+                   FormatTable(rows), FormatPrecision(recall));
 }
 
 std::string FormatBuilds(const v1::ListBuildsResponse& builds) {

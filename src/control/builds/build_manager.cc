@@ -7,9 +7,12 @@
 
 #include <absl/strings/str_format.h>
 
+#include "build/stages/check_schema.h"
 #include "catalog/denylist.h"
 #include "catalog/records.h"
+#include "catalog/version_schema.h"
 #include "control/builds/build_spec.h"
+#include "control/builds/omitted_options.h"
 #include "control/builds/repeated_request.h"
 #include "control/builds/sample_merging.h"
 #include "control/fleet/publication.h"
@@ -79,31 +82,23 @@ bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& la
          earlier.info().model_tag() == later.info().model_tag();
 }
 
-// The serving version with exactly `model_tag`, or null.
-const v1::VersionInfo* FindServingVersion(const v1::IndexInfo& index, std::string_view model_tag) {
-  const auto match = std::ranges::find_if(index.versions(), [&](const v1::VersionInfo& version) {
-    return version.state() == v1::VERSION_STATE_SERVING &&
-           version.summary().model_tag() == model_tag;
-  });
-  return match == index.versions().end() ? nullptr : &*match;
-}
-
 // Lets the first stages refuse what the publication would. They compare the input with the version
 // that it replaces or, for a new tag, with the newest serving version.
-void SelectComparedVersion(const v1::StartBuildRequest& request, const v1::IndexInfo& index,
+void SelectComparedVersion(const v1::StartBuildRequest& request, const pb::IndexRecord& index,
                            pb::BuildRecord& record) {
-  for (const v1::VersionInfo& version : index.versions()) {
-    if (version.state() != v1::VERSION_STATE_SERVING) continue;
-    *record.mutable_served_manifest() = GetManifestRef(version.summary());
-    if (!request.no_publish() && !request.allow_shrink()) {
-      record.set_min_vector_count(ComputeMinVectorCount(version.summary().vector_count()));
-    }
-    if (request.model_tag().empty() ? version.version() == index.default_version()
-                                    : version.summary().model_tag() == request.model_tag()) {
-      record.set_requires_served_space(!request.no_publish() && !request.allow_space_change());
-      return;
-    }
+  const uint64_t replaced_version = FindReplacedVersion(index, request.model_tag());
+  const uint64_t version =
+      replaced_version != 0 ? replaced_version : FindNewestServedVersion(index);
+  if (version == 0) return;
+  const v1::VersionSummary& summary = index.versions().at(version).summary();
+  *record.mutable_served_manifest() = GetManifestRef(summary);
+  record.set_prefers_signed_ids(summary.has_signed_ids());
+  if (request.no_publish()) return;
+  if (!request.allow_shrink() && FindCurrentVersion(index, summary.model_tag()) == version) {
+    record.set_min_vector_count(ComputeMinVectorCount(summary.vector_count()));
   }
+  record.set_requires_served_space(replaced_version != 0 && !request.allow_space_change());
+  record.set_requires_served_schema(replaced_version != 0 && !request.allow_schema_change());
 }
 
 }  // namespace
@@ -149,7 +144,9 @@ void BuildManager::Stop() {
 absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildRequest& request) {
   pb::LiveQueries live_queries;
   if (request.queries_file().empty()) {
-    ASSIGN_OR_RETURN(live_queries, traffic_->FetchQueries(request.index(), request.model_tag()));
+    ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet_->ReadIndexRecord(request.index()));
+    const std::string model_tag = ResolveModelTag(index, request.model_tag());
+    ASSIGN_OR_RETURN(live_queries, traffic_->FetchQueries(request.index(), model_tag));
   }
   return StartBuildWithQueries(request, live_queries, /*correction=*/std::nullopt);
 }
@@ -167,11 +164,9 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
     get_request.set_version(earlier_version);
     return GetBuild(get_request);
   }
-  absl::StatusOr<v1::IndexInfo> index = fleet_->GetIndex(request.index());
-  if (absl::IsNotFound(index.status())) index.emplace();
-  RETURN_IF_ERROR(index.status());
+  ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet_->ReadIndexRecord(request.index()));
   ASSIGN_OR_RETURN(const RunnerPointer runner,
-                   CreateBuild(request, *index, live_queries, correction));
+                   CreateBuild(request, index, live_queries, correction));
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
 }
@@ -188,11 +183,12 @@ absl::StatusOr<uint64_t> BuildManager::FindEarlierBuild(const v1::StartBuildRequ
 }
 
 absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
-    v1::StartBuildRequest request, const v1::IndexInfo& index, const pb::LiveQueries& live_queries,
-    const std::optional<pb::DriftCorrection>& correction) {
+    v1::StartBuildRequest request, const pb::IndexRecord& index,
+    const pb::LiveQueries& live_queries, const std::optional<pb::DriftCorrection>& correction) {
   pb::BuildRecord record;
   record.set_request_id(request.request_id());
   record.set_request_hash(HashRequest(request));
+  if (!correction) request.set_model_tag(ResolveModelTag(index, request.model_tag()));
   record.set_release(GetRelease());
   if (correction) *record.mutable_correction() = *correction;
   record.set_should_publish(!request.no_publish());
@@ -201,12 +197,21 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   info.set_model_tag(request.model_tag());
   info.set_state(v1::BUILD_STATE_RUNNING);
   info.set_start_unix_seconds(std::time(nullptr));
+  const uint64_t replaced_version = FindReplacedVersion(index, request.model_tag());
+  v1::VersionSummary replaced_schema;
   if (request.recalibrate() || request.rebuild()) {
     RETURN_IF_ERROR(SelectBaseVersion(index, request, record));
   } else {
     // The metrics identify a build of stored vectors by its lack of an input.
     info.set_input(DescribeInputs(request.inputs()));
     SelectComparedVersion(request, index, record);
+    if (replaced_version != 0) {
+      const v1::StartBuildRequest sent_request = request;
+      ASSIGN_OR_RETURN(
+          replaced_schema,
+          FillOmittedOptions(context_.store, index.versions().at(replaced_version), request));
+      record.set_inherited_column_options(FormatInheritedColumns(sent_request, request));
+    }
   }
   ASSIGN_OR_RETURN(const ShardSizes sizes,
                    fleet_->ChooseShardSizes(request.index(), request.model_tag()));
@@ -222,7 +227,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   const pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);
   // Validation uses a placeholder version, since an invalid request must not create the index.
   SetVersion(1, log_entry.object_prefix_id(), record);
-  RETURN_IF_ERROR(CreateBuildSpec(request, record).status());
+  ASSIGN_OR_RETURN(const pb::BuildSpec spec, CreateBuildSpec(request, record));
+  if (spec.requires_served_schema()) {
+    RETURN_IF_ERROR(
+        CheckSchemaCompatibility(replaced_version, replaced_schema, DescribeRequestedSchema(spec)));
+  }
   ASSIGN_OR_RETURN(
       const uint64_t version,
       fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry,
@@ -239,15 +248,16 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   return AddRunner({std::move(record)}, std::move(request));
 }
 
-absl::Status BuildManager::SelectBaseVersion(const v1::IndexInfo& index,
+absl::Status BuildManager::SelectBaseVersion(const pb::IndexRecord& index,
                                              v1::StartBuildRequest& request,
                                              pb::BuildRecord& record) {
-  const v1::VersionInfo* served = FindServingVersion(index, request.model_tag());
-  if (served == nullptr) {
+  const uint64_t served_version = FindCurrentVersion(index, request.model_tag());
+  if (served_version == 0) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "index %s serves no version with model_tag '%s'", request.index(), request.model_tag()));
   }
-  const pb::ObjectRef base_ref = GetManifestRef(served->summary());
+  const pb::VersionRecord& served = index.versions().at(served_version);
+  const pb::ObjectRef base_ref = GetManifestRef(served);
   ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(context_.store, base_ref));
   // A correction of drift passes the settings of the original build, which a reshard may have
   // changed.
@@ -258,8 +268,8 @@ absl::Status BuildManager::SelectBaseVersion(const v1::IndexInfo& index,
     record.set_base_version(base.version());
     return absl::OkStatus();
   }
-  record.set_rebuilt_version(served->summary().build_version());
-  record.set_rebuilt_shard_id(CreateVersionRecord(base, base_ref).shards(0).id());
+  record.set_rebuilt_version(served.summary().build_version());
+  record.set_rebuilt_shard_id(served.shards(0).id());
   return absl::OkStatus();
 }
 

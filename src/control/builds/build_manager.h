@@ -61,10 +61,10 @@ class BuildManager {
   // GetBuild for a build without a record in etcd; see DescribeLostBuild.
   absl::StatusOr<std::optional<v1::BuildInfo>> FindLostBuild(const v1::GetBuildRequest& request);
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
-                                            const v1::IndexInfo& index,
+                                            const pb::IndexRecord& index,
                                             const pb::LiveQueries& live_queries,
                                             const std::optional<pb::DriftCorrection>& correction);
-  absl::Status SelectBaseVersion(const v1::IndexInfo& index, v1::StartBuildRequest& request,
+  absl::Status SelectBaseVersion(const pb::IndexRecord& index, v1::StartBuildRequest& request,
                                  pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
                                           std::optional<v1::StartBuildRequest> request);

@@ -32,6 +32,15 @@ absl::Status RetryWhileUnavailable(const std::stop_token& stop_token,
   }
 }
 
+// An error in the input may concern a column that the request does not name.
+absl::Status AddInheritedOptions(const pb::BuildRecord& record, const absl::Status& error) {
+  if (!absl::IsInvalidArgument(error) || record.inherited_column_options().empty()) return error;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s (the build took%s from the served version; --attribute-columns \"\" "
+                      "--allow-schema-change removes the attributes)",
+                      error.message(), record.inherited_column_options()));
+}
+
 }  // namespace
 
 BuildRunner::BuildRunner(const BuildContext& context, StoredBuild build,
@@ -63,7 +72,7 @@ void BuildRunner::RunBuild() {
   if (is_cancelled) {
     SaveState(v1::BUILD_STATE_CANCELLED, CreateBuildCancelledError()).IgnoreError();
   } else {
-    SaveState(v1::BUILD_STATE_FAILED, status).IgnoreError();
+    SaveState(v1::BUILD_STATE_FAILED, AddInheritedOptions(initial_record_, status)).IgnoreError();
   }
 }
 
@@ -186,6 +195,7 @@ absl::Status BuildRunner::PublishVersion(TimePoint start_time) {
   request.set_version(build_.info().version());
   request.set_allow_shrink(request_->allow_shrink());
   request.set_allow_space_change(request_->allow_space_change());
+  request.set_allow_schema_change(request_->allow_schema_change());
   const absl::Status status = RetryWhileUnavailable(stop_token, [&] {
     const absl::Status result = context_.fleet.PublishAutomatically(request, stop_token);
     // An unacknowledged switch is neither PUBLISHED nor STORED.

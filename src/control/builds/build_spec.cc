@@ -27,27 +27,13 @@ void InheritBuildOptions(const pb::VersionManifest& base, v1::StartBuildRequest&
   request.set_copies(options.copies());
   request.set_list_bytes(options.list_bytes());
   request.set_bits_per_dimension(options.bits_per_dimension());
+  request.set_omit_precise_lists(options.omit_precise_lists());
   request.set_partition_vector_count(options.partition_vector_count());
   request.set_shard_count(options.shard_count());
   request.set_shard_overlap(options.shard_overlap());
   if (options.has_home_skipped_share()) {
     request.set_home_skipped_share(options.home_skipped_share());
   }
-}
-
-// Python's `start_build` always sends these four fields, so their defaults state no intent there.
-v1::StartBuildRequest ClearClientDefaults(v1::StartBuildRequest request) {
-  if (request.recall_target() == 0 || request.min_k() == 0 || request.max_k() == 0 ||
-      !request.has_max_excluded_ids()) {
-    return request;
-  }
-  if (request.recall_target() == 0.9) request.clear_recall_target();
-  if (request.min_k() == 1 && request.max_k() == 10'000) {
-    request.clear_min_k();
-    request.clear_max_k();
-  }
-  if (request.max_excluded_ids() == 10'000) request.clear_max_excluded_ids();
-  return request;
 }
 
 // Returns nothing for an unset `field`. The values of a repeated one are sorted.
@@ -90,6 +76,9 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   *spec.mutable_denylist() = record.denylist();
   if (record.has_served_manifest()) *spec.mutable_served_manifest() = record.served_manifest();
   spec.set_requires_served_space(record.requires_served_space());
+  spec.set_requires_served_schema(record.requires_served_schema());
+  spec.set_prefers_signed_ids(record.prefers_signed_ids());
+  spec.set_base_revision(record.base_revision());
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();
   if (record.has_correction()) *spec.mutable_correction() = record.correction();
 
@@ -116,6 +105,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_copies(request.copies());
   spec.set_list_bytes(request.list_bytes());
   spec.set_bits_per_dimension(request.bits_per_dimension());
+  spec.set_omit_precise_lists(request.omit_precise_lists());
   spec.set_partition_vector_count(request.partition_vector_count());
   spec.set_reshard(request.reshard());
   spec.set_shard_overlap(request.shard_overlap());
@@ -143,6 +133,7 @@ absl::Status CheckInheritedSettings(const pb::VersionManifest& base,
                                     Request::kMaxExcludedIdsFieldNumber,
                                     Request::kUseRawEncodingFieldNumber,
                                     Request::kCopiesFieldNumber,
+                                    Request::kOmitPreciseListsFieldNumber,
                                     Request::kListBytesFieldNumber,
                                     Request::kBitsPerDimensionFieldNumber,
                                     Request::kPartitionVectorCountFieldNumber};
@@ -151,9 +142,8 @@ absl::Status CheckInheritedSettings(const pb::VersionManifest& base,
     field_numbers.push_back(Request::kShardCountFieldNumber);
     field_numbers.push_back(Request::kShardOverlapFieldNumber);
   }
-  const Request requested = ClearClientDefaults(request);
   // A rebuild keeps the options that `base` does not record.
-  Request inherited = request.recalibrate() ? Request() : requested;
+  Request inherited = request.recalibrate() ? Request() : request;
   InheritSettings(base, inherited);
   const auto check_fields = [&](const google::protobuf::Message& requested_message,
                                 const google::protobuf::Message& inherited_message,
@@ -171,10 +161,10 @@ absl::Status CheckInheritedSettings(const pb::VersionManifest& base,
     }
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(check_fields(requested, inherited, field_numbers));
+  RETURN_IF_ERROR(check_fields(request, inherited, field_numbers));
   // The `allow_` options only disable checks of input files, and change no result.
   return check_fields(
-      requested.input_options(), inherited.input_options(),
+      request.input_options(), inherited.input_options(),
       {v1::InputOptions::kFileOrderFieldNumber, v1::InputOptions::kUseRowIndexIdsFieldNumber,
        v1::InputOptions::kAttributeColumnsFieldNumber,
        v1::InputOptions::kSelectiveAttributeFieldNumber});

@@ -132,7 +132,7 @@ absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) 
   if (started_build.ok() && started_build->state() == v1::BUILD_STATE_PUBLISHED) {
     // Either `version` was read before the publication, or an operator has published it again.
     ASSIGN_OR_RETURN(const pb::IndexRecord index, builds_.context().fleet.ReadIndexRecord(index_));
-    if (FindServedVersion(index, model_tag_) != version_) return absl::OkStatus();
+    if (FindCurrentVersion(index, model_tag_) != version_) return absl::OkStatus();
   }
   build_version_ = 0;
   RETURN_IF_ERROR(started_build.status());

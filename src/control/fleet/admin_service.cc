@@ -58,8 +58,14 @@ class AdminService final : public v1::AdminService::Service {
 
   grpc::Status Unpublish(grpc::ServerContext* context, const v1::UnpublishRequest* request,
                          v1::IndexInfo* response) override {
-    return HandleCommand(*context, unpublish_calls_, *request, *response,
+    return HandleCommand(*context, other_calls_, *request, *response,
                          [&](FleetManager& fleet) { return fleet.Unpublish(*request); });
+  }
+
+  grpc::Status SetDefaultTag(grpc::ServerContext* context, const v1::SetDefaultTagRequest* request,
+                             v1::IndexInfo* response) override {
+    return HandleCommand(*context, publish_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.SetDefaultTag(*request); });
   }
 
   grpc::Status DropIndex(grpc::ServerContext* context, const v1::DropIndexRequest* request,
@@ -134,7 +140,6 @@ class AdminService final : public v1::AdminService::Service {
   const Security& security_;
   CommandTracker publish_calls_{64};
   CommandTracker denylist_calls_{64};
-  CommandTracker unpublish_calls_{8};
   CommandTracker drop_calls_{8};
   // The commands that need no object store.
   CommandTracker other_calls_;

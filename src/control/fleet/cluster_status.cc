@@ -163,6 +163,9 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
   info.set_epoch(index.epoch());
   info.set_is_publication_held(index.is_publication_held() || !index.held_model_tags().empty());
   info.set_default_version(FindServedVersion(index, ""));
+  if (index.default_tag_state() == pb::IndexRecord::DEFAULT_TAG_STATE_SET) {
+    info.set_default_model_tag(index.default_model_tag());
+  }
   info.set_last_dropped_version(index.last_dropped_version());
   info.set_denylist_revision(index.denylist_revision());
   info.set_denied_id_count(index.denylist().size() / sizeof(uint64_t));

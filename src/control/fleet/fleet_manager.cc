@@ -15,7 +15,7 @@
 #include "control/fleet/node_admin.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/reconcile_loop.h"
-#include "control/fleet/served_space.h"
+#include "control/fleet/version_comparison.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/status_macros.h"
@@ -23,9 +23,8 @@
 namespace flashvec {
 namespace {
 
-// `unpublish` and `drop` succeed without the object store.
+// `drop` succeeds without the object store.
 constexpr std::chrono::seconds kCleanupTimeout(5);
-constexpr std::chrono::seconds kSpaceComparisonTimeout(5);
 
 class EtcdFleetManager final : public FleetManager {
  public:
@@ -157,10 +156,10 @@ class EtcdFleetManager final : public FleetManager {
     ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
     // A store error must not become the result of a publication that an earlier call has started.
     const auto version = index->versions().find(request.version());
-    PublicationChecks checks = {request.allow_shrink(), SpaceComparison()};
+    PublicationChecks checks = {request.allow_shrink(), request.allow_space_change(),
+                                VersionComparison()};
     if (version != index->versions().end() && !version->second.was_publication_requested()) {
-      ASSIGN_OR_RETURN(checks.space, CompareWithServedSpace(store_, catalog, request));
-      ASSIGN_OR_RETURN(checks.space_matches, CompareWithFormerSpaces(store_, catalog, request));
+      ASSIGN_OR_RETURN(checks.comparison, CompareWithReplacedVersion(store_, *index, request));
     }
     const auto edit = [&](pb::IndexRecord& record) {
       return RequestAutomaticPublication(record, request.version(), checks);
@@ -207,12 +206,12 @@ class EtcdFleetManager final : public FleetManager {
   absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
                                         std::stop_token stop_token) override {
     const auto request_publication = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
-      ASSIGN_OR_RETURN(const auto space, CompareWithServedSpace(store_, catalog, request));
-      ASSIGN_OR_RETURN(const auto matches, CompareWithFormerSpaces(store_, catalog, request));
-      return editor_.EditIndexOnce(request.index(), RequestKey(request),
-                                   [&](pb::IndexRecord& record) {
-                                     return RequestPublication(record, request, space, matches);
-                                   });
+      ASSIGN_OR_RETURN(
+          const VersionComparison comparison,
+          CompareWithReplacedVersion(store_, *catalog.indexes.at(request.index()), request));
+      return editor_.EditIndexOnce(
+          request.index(), RequestKey(request),
+          [&](pb::IndexRecord& record) { return RequestPublication(record, request, comparison); });
     };
     ASSIGN_OR_RETURN(const IndexEntry entry,
                      CommitRequest(request.index(), RequestKey(request), request_publication));
@@ -236,16 +235,29 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
+    return RunCommand(request, [&](pb::IndexRecord& record, const Catalog& catalog) {
+      // A node of an earlier format would move requests without a tag to the remaining tag.
+      if (IsDefaultTag(record, request.model_tag()) && record.tags_size() > 1) {
+        RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
+      }
+      return request.delete_versions() ? DeleteTag(record, request.model_tag())
+                                       : UnpublishTag(record, request.model_tag());
+    });
+  }
+
+  absl::StatusOr<v1::IndexInfo> SetDefaultTag(const v1::SetDefaultTagRequest& request) override {
+    RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
     const RequestKey key(request);
-    const auto unpublish = [&](const Catalog& catalog) {
-      const auto allowed_change = FindAllowedChange(catalog.indexes.at(request.index()), request);
+    const auto change_tag = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
+      RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
+      const pb::IndexRecord& index = *catalog.indexes.at(request.index());
+      ASSIGN_OR_RETURN(const auto comparison, CompareWithDefaultVersion(store_, index, request));
+      const uint64_t version = FindCurrentVersion(index, request.model_tag());
       return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
-        return request.delete_versions()
-                   ? DeleteTag(record, request.model_tag(), allowed_change)
-                   : UnpublishTag(record, request.model_tag(), allowed_change);
+        return ChangeDefaultTag(record, request.model_tag(), version, comparison);
       });
     };
-    ASSIGN_OR_RETURN(const IndexEntry entry, CommitRequest(request.index(), key, unpublish));
+    ASSIGN_OR_RETURN(const IndexEntry entry, CommitRequest(request.index(), key, change_tag));
     return AcknowledgeIndex(*entry);
   }
 
@@ -320,20 +332,6 @@ class EtcdFleetManager final : public FleetManager {
       return absl::OkStatus();
     };
     store_calls_.CallWithTimeout(kCleanupTimeout, delete_revisions).IgnoreError();
-  }
-
-  // Returns nullopt unless requests without a tag may move to the tag that remains.
-  std::optional<DefaultVersionChange> FindAllowedChange(const IndexEntry& index,
-                                                        const v1::UnpublishRequest& request) {
-    const auto change = FindDefaultVersionChange(*index, request.model_tag());
-    if (!change || request.allow_space_change()) return change;
-    const absl::Status status = store_calls_.CallWithTimeout(
-        kSpaceComparisonTimeout,
-        [this, index, versions = *change] { return CheckSameSpace(store_, *index, versions); });
-    if (status.ok()) return change;
-    spdlog::warn("requests to index {} without a model tag do not move to version {}: {}",
-                 index->name(), change->new_version, status.message());
-    return std::nullopt;
   }
 
   // `requested` is a record to which `request` has been applied.

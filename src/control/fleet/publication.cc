@@ -71,7 +71,6 @@ void ClearPendingVersion(pb::TagRecord& tag) {
   tag.clear_is_pending_canary();
   tag.clear_discards_previous_version();
   tag.clear_displaced_canary_version();
-  tag.clear_is_pending_default();
 }
 
 // Whether the pending `version` replaces the canary of its tag. A correction of drift does not.
@@ -111,9 +110,12 @@ void ReloadDisplacedCanary(pb::TagRecord& tag) {
   tag.set_is_pending_canary(true);
 }
 
-void StartPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
-                      bool restores_default_tag) {
-  const uint64_t version = request.version();
+void SetDefaultTag(pb::IndexRecord& index, std::string_view model_tag) {
+  index.set_default_tag_state(pb::IndexRecord::DEFAULT_TAG_STATE_SET);
+  index.set_default_model_tag(model_tag);
+}
+
+void StartPublication(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
   if (tag.pending_version() != version) {
     CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
@@ -124,19 +126,8 @@ void StartPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
   record.set_was_publication_requested(true);
   record.clear_refusal();
   record.clear_load_refusal();
-  if (tag.current_version() != version) {
-    tag.set_pending_version(version);
-    if (restores_default_tag) tag.set_is_pending_default(true);
-    return;
-  }
+  if (tag.current_version() != version) tag.set_pending_version(version);
   ReloadDisplacedCanary(tag);
-  const uint64_t default_version = FindServedVersion(index, "");
-  if (restores_default_tag) {
-    UpdateDefaultTag(index, version, restores_default_tag);
-  } else if (request.allow_space_change() && default_version == 0) {
-    MoveUntaggedRequests(index, version);
-  }
-  if (FindServedVersion(index, "") != default_version) index.set_epoch(index.epoch() + 1);
 }
 
 void AddWaitingRequest(pb::IndexRecord& index, uint64_t version, uint64_t id_hash) {
@@ -207,12 +198,8 @@ absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
 
 // The first version of a tag is compared with the newest served version of the index.
 absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
-  uint64_t current_version = FindServedVersion(index, GetSummary(index, version).model_tag());
-  if (current_version == 0) {
-    for (const auto& [model_tag, tag] : index.tags()) {
-      current_version = std::max(current_version, tag.current_version());
-    }
-  }
+  uint64_t current_version = FindCurrentVersion(index, GetSummary(index, version).model_tag());
+  if (current_version == 0) current_version = FindNewestServedVersion(index);
   if (current_version == 0) return absl::OkStatus();
   const uint64_t vector_count = GetSummary(index, version).vector_count();
   const uint64_t served_count = GetSummary(index, current_version).vector_count();
@@ -224,10 +211,13 @@ absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
 }
 
 void RecordSameSpace(pb::IndexRecord& index, uint64_t version,
-                     const std::optional<SpaceComparison>& space) {
-  if (!space || !space->refusal.ok() || !index.versions().contains(space->served_version)) return;
+                     const std::optional<VersionComparison>& comparison) {
+  if (!comparison || !comparison->has_same_space ||
+      !index.versions().contains(comparison->replaced_version)) {
+    return;
+  }
   index.mutable_versions()->at(version).set_same_space_build_version(
-      GetSummary(index, space->served_version).build_version());
+      GetSummary(index, comparison->replaced_version).build_version());
 }
 
 // A version with the lists that `correction` recalibrates or rebuilds, or null.
@@ -246,39 +236,28 @@ bool UndoesUnpublish(const pb::IndexRecord& index, uint64_t version) {
   return tag != index.unpublished_tags().end() && tag->second.last_served_version() == version;
 }
 
+absl::Status CreateStaleComparisonError() {
+  return absl::UnavailableError("the served version changed while it was being compared");
+}
+
 absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
-                              const PublicationChecks& checks, bool restores_default_tag) {
+                              const PublicationChecks& checks) {
   // The size of a version that has been served is not that of a partial export.
   const bool was_served =
       GetTag(index, version).previous_version() == version || UndoesUnpublish(index, version);
   if (!checks.allow_shrink && !was_served) RETURN_IF_ERROR(CheckVectorCount(index, version));
-  const bool replaces_version = GetTag(index, version).current_version() != 0;
-  if (!checks.space || (restores_default_tag && !replaces_version)) return absl::OkStatus();
-  if (checks.space->served_version != FindComparedVersion(index, version)) {
-    return absl::UnavailableError(
-        "the served version changed while embedding spaces were compared");
-  }
-  if (GetSummary(index, version).model_tag().empty() && index.has_last_default_version() &&
-      !index.versions().contains(index.last_default_version()) && ServesAnyTag(index)) {
+  if (!checks.comparison) return absl::OkStatus();
+  const std::string& model_tag = GetSummary(index, version).model_tag();
+  const uint64_t replaced_version = FindReplacedVersion(index, model_tag);
+  if (checks.comparison->replaced_version != replaced_version) return CreateStaleComparisonError();
+  if (replaced_version == 0 && IsDefaultTag(index, model_tag) && ServesAnyTag(index) &&
+      !checks.allow_space_change) {
     return absl::FailedPreconditionError(
         "the version that requests without a model tag last reached has been deleted, so its "
-        "embedding space is unknown; build with a --model-tag, or pass --allow-space-change");
+        "embedding space is unknown; run `flashvec set-default` first, or pass "
+        "--allow-space-change");
   }
-  return checks.space->refusal;
-}
-
-// An error leaves `index` unchanged.
-absl::Status CheckAndStartPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
-                                      const PublicationChecks& checks) {
-  const auto find_match = [&](uint64_t left, uint64_t right) -> absl::StatusOr<bool> {
-    const auto match = checks.space_matches.find({left, right});
-    if (match != checks.space_matches.end()) return match->second;
-    return absl::UnavailableError("a served version changed while embedding spaces were compared");
-  };
-  ASSIGN_OR_RETURN(const bool restores_default_tag, RestoresDefaultTag(index, request, find_match));
-  RETURN_IF_ERROR(CheckReplacement(index, request.version(), checks, restores_default_tag));
-  StartPublication(index, request, restores_default_tag);
-  return absl::OkStatus();
+  return checks.comparison->refusal;
 }
 
 absl::Status CreateReplacedListsError(uint64_t base_version) {
@@ -452,13 +431,30 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   return absl::OkStatus();
 }
 
-uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
-  if (!index.versions().contains(version)) return 0;
-  const std::string& model_tag = GetSummary(index, version).model_tag();
-  const uint64_t other_version =
-      model_tag.empty() ? FindLastDefaultVersion(index) : FindServedVersion(index, model_tag);
-  if (!index.versions().contains(other_version)) return 0;
-  return HaveSameKnownSpace(index, version, other_version) ? 0 : other_version;
+uint64_t FindReplacedVersion(const pb::IndexRecord& index, std::string_view model_tag) {
+  const uint64_t current_version = FindCurrentVersion(index, model_tag);
+  if (current_version != 0 || !IsDefaultTag(index, model_tag)) return current_version;
+  const auto tag = index.unpublished_tags().find(model_tag);
+  if (tag == index.unpublished_tags().end()) return 0;
+  const uint64_t last_version = tag->second.last_served_version();
+  return index.versions().contains(last_version) ? last_version : 0;
+}
+
+uint64_t FindLastDefaultVersion(const pb::IndexRecord& index) {
+  if (index.default_tag_state() != pb::IndexRecord::DEFAULT_TAG_STATE_SET) return 0;
+  return FindReplacedVersion(index, index.default_model_tag());
+}
+
+bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right) {
+  const auto refers_to = [&](uint64_t version, uint64_t other_version) {
+    const pb::VersionRecord& record = index.versions().at(version);
+    const uint64_t other_build = GetSummary(index, other_version).build_version();
+    return other_build == record.rebuilt_version() ||
+           other_build == record.same_space_build_version();
+  };
+  return GetInputVersion(index.versions().at(left)) ==
+             GetInputVersion(index.versions().at(right)) ||
+         refers_to(left, right) || refers_to(right, left);
 }
 
 absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
@@ -466,12 +462,11 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
   RETURN_IF_ERROR(CheckVersionExists(index, version));
   if (index.versions().at(version).was_publication_requested()) return absl::OkStatus();
   absl::Status status = CheckAutomaticPublication(index, version);
-  v1::PublishRequest request;
-  request.set_version(version);
-  if (status.ok()) status = CheckAndStartPublication(index, request, checks);
+  if (status.ok()) status = CheckReplacement(index, version, checks);
   if (absl::IsUnavailable(status)) return status;
   if (status.ok()) {
-    RecordSameSpace(index, version, checks.space);
+    StartPublication(index, version);
+    RecordSameSpace(index, version, checks.comparison);
   } else {
     RefuseAutomaticPublication(index, version, status);
   }
@@ -479,8 +474,7 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
 }
 
 absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
-                                const std::optional<SpaceComparison>& space,
-                                const SpaceMatches& space_matches) {
+                                const std::optional<VersionComparison>& comparison) {
   const uint64_t version = request.version();
   RETURN_IF_ERROR(CheckVersionExists(index, version));
   if (!v1::PublishMode_IsValid(request.mode())) {
@@ -493,10 +487,11 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   if (request.mode() == v1::PUBLISH_MODE_LOAD) {
     RETURN_IF_ERROR(LoadCanary(index, version));
   } else {
-    RETURN_IF_ERROR(
-        CheckAndStartPublication(index, request, {request.allow_shrink(), space, space_matches}));
+    RETURN_IF_ERROR(CheckReplacement(
+        index, version, {request.allow_shrink(), request.allow_space_change(), comparison}));
+    StartPublication(index, version);
   }
-  RecordSameSpace(index, version, space);
+  RecordSameSpace(index, version, comparison);
   if (!IsPending(index, version)) return absl::OkStatus();
   if (request.discard_rollback_version()) {
     GetMutableTag(index, version).set_discards_previous_version(true);
@@ -527,11 +522,16 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   if (tag.canary_version() == version || DisplacesCanary(index, version)) {
     tag.clear_canary_version();
   }
-  if (!is_canary) UpdateDefaultTag(index, version, tag.is_pending_default());
   ClearPendingVersion(tag);
   index.set_epoch(index.epoch() + 1);
   if (is_canary) return tag.set_canary_version(version);
-  index.mutable_unpublished_tags()->erase(GetSummary(index, version).model_tag());
+  const std::string& model_tag = GetSummary(index, version).model_tag();
+  if (index.default_tag_state() == pb::IndexRecord::DEFAULT_TAG_STATE_UNSET) {
+    SetDefaultTag(index, model_tag);
+  }
+  // Nodes of format 4 refuse requests without a tag while this is present.
+  if (IsDefaultTag(index, model_tag)) index.clear_last_default_version();
+  index.mutable_unpublished_tags()->erase(model_tag);
   const uint64_t build_version = GetSummary(index, version).build_version();
   if (DisplacesRollbackVersion(index, version)) {
     tag.set_previous_version(tag.current_version());
@@ -662,7 +662,6 @@ absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
                         index.name(), tag.previous_version()));
   }
   CancelPendingVersion(index, tag, "a rollback cancelled it");
-  MigrateFormerDefaultTag(index);
   const uint64_t withdrawn_version = tag.current_version();
   tag.set_current_version(tag.previous_version());
   tag.set_previous_version(withdrawn_version);
@@ -687,8 +686,21 @@ void ReleaseHold(pb::IndexRecord& index, const v1::ReleaseRequest& request) {
   index.mutable_held_model_tags()->Assign(held_tags.begin(), held_tags.end());
 }
 
-absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag,
-                          const std::optional<DefaultVersionChange>& allowed_change) {
+absl::Status ChangeDefaultTag(pb::IndexRecord& index, std::string_view model_tag,
+                              uint64_t compared_version, const VersionComparison& comparison) {
+  const uint64_t version = FindCurrentVersion(index, model_tag);
+  if (version == 0) return CreateUnknownTagError(index, model_tag);
+  if (IsDefaultTag(index, model_tag)) return absl::OkStatus();
+  if (version != compared_version || comparison.replaced_version != FindLastDefaultVersion(index)) {
+    return CreateStaleComparisonError();
+  }
+  RETURN_IF_ERROR(comparison.refusal);
+  SetDefaultTag(index, model_tag);
+  index.set_epoch(index.epoch() + 1);
+  return absl::OkStatus();
+}
+
+absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
   const auto entry = index.mutable_tags()->find(model_tag);
   if (entry == index.mutable_tags()->end()) return CreateUnknownTagError(index, model_tag);
   CancelPendingVersion(index, entry->second, "its model tag was unpublished");
@@ -697,17 +709,13 @@ absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag,
   if (const uint64_t version = entry->second.current_version(); version != 0) {
     unpublished.set_last_served_version(version);
   }
-  RETURN_IF_ERROR(ReplaceDefaultTag(index, model_tag, allowed_change));
   index.mutable_tags()->erase(entry);
   index.set_epoch(index.epoch() + 1);
   return absl::OkStatus();
 }
 
-absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag,
-                       const std::optional<DefaultVersionChange>& allowed_change) {
-  if (index.tags().contains(model_tag)) {
-    RETURN_IF_ERROR(UnpublishTag(index, model_tag, allowed_change));
-  }
+absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
+  if (index.tags().contains(model_tag)) RETURN_IF_ERROR(UnpublishTag(index, model_tag));
   std::vector<uint64_t> versions;
   for (const auto& [version, record] : index.versions()) {
     if (record.summary().model_tag() == model_tag) versions.push_back(version);
@@ -716,8 +724,6 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag,
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.clear_last_served_version();
   unpublished.set_last_reserved_version(index.last_reserved_version());
-  index.mutable_former_default_tags()->erase(model_tag);
-  if (index.default_model_tag() == model_tag) index.clear_default_model_tag();
   v1::ReleaseRequest release;
   release.set_model_tag(model_tag);
   ReleaseHold(index, release);
@@ -731,10 +737,10 @@ void ClearIndex(pb::IndexRecord& index) {
   index.set_epoch(index.epoch() + 1);
   index.set_denylist_revision(index.denylist_revision() + 1);
   ReleaseHold(index, {});
+  index.clear_default_tag_state();
   index.clear_default_model_tag();
   index.clear_last_default_version();
   index.clear_unpublished_tags();
-  index.clear_former_default_tags();
   index.clear_denylist();
   index.clear_staged_denylist();
   index.clear_tags();

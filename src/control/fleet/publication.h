@@ -7,13 +7,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include <absl/status/status.h>
 
 #include "catalog/catalog.h"
-#include "control/fleet/default_tag.h"
 #include "flashvec/internal/catalog.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
 
@@ -37,28 +35,33 @@ uint64_t GetInputVersion(const pb::VersionRecord& record);
 // was reserved, if record.recalibrated_version() does not exist, or if CheckRecordCapacity does.
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);
 
-// The result of comparing embedding spaces, which needs the object store and so precedes the edit.
-struct SpaceComparison {
-  // The result of FindComparedVersion. An edit returns UNAVAILABLE if that has changed since.
-  uint64_t served_version = 0;
-  // OK if the two versions are in one space.
-  absl::Status refusal;
-};
+// The version whose callers the next version of `model_tag` takes over, or 0: the current one or,
+// for an unpublished default tag, the one that it served last.
+uint64_t FindReplacedVersion(const pb::IndexRecord& index, std::string_view model_tag);
 
-// The comparisons that RestoresDefaultTag needs, by the arguments of its SpaceComparator. An edit
-// returns UNAVAILABLE if it needs another one.
-using SpaceMatches = std::map<std::pair<uint64_t, uint64_t>, bool>;
+// The version that requests without a tag reach or last reached, or 0.
+uint64_t FindLastDefaultVersion(const pb::IndexRecord& index);
+
+// Whether the records alone show that two existing versions are in one embedding space.
+bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right);
+
+// The result of comparing a version with the one that it replaces. That may need the object store,
+// and so precedes the edit.
+struct VersionComparison {
+  // The result of FindReplacedVersion. An edit returns UNAVAILABLE if that has changed since.
+  uint64_t replaced_version = 0;
+  // A change of the embedding space or the schema that the request does not allow, or OK.
+  absl::Status refusal;
+  // The row samples were compared, and are in one embedding space.
+  bool has_same_space = false;
+};
 
 struct PublicationChecks {
   bool allow_shrink = false;
-  // Absent if a change of embedding space is allowed.
-  std::optional<SpaceComparison> space;
-  SpaceMatches space_matches;
+  bool allow_space_change = false;
+  // Absent to skip the comparison.
+  std::optional<VersionComparison> comparison;
 };
-
-// The version whose embedding space `version` must share to take over its requests. 0 if there is
-// none, or if they are known to share one.
-uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version);
 
 // Makes `version` pending or records why not, unless its publication was requested before.
 absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
@@ -66,8 +69,7 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
 
 // Makes request.version() pending, unless it is current, or unloads it; see v1.PublishMode.
 absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
-                                const std::optional<SpaceComparison>& space = std::nullopt,
-                                const SpaceMatches& space_matches = {});
+                                const std::optional<VersionComparison>& comparison = std::nullopt);
 
 // These free drive space for the pending `version`: that of the rollback version if a request has
 // discard_rollback_version, and that of the canary that `version` replaces, if there is one.
@@ -118,12 +120,13 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
 absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
                              const Catalog& catalog);
 void ReleaseHold(pb::IndexRecord& index, const v1::ReleaseRequest& request);
-// See ReplaceDefaultTag for `allowed_change`.
-absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag,
-                          const std::optional<DefaultVersionChange>& allowed_change = std::nullopt);
+// `comparison` is that of `compared_version` with the version of the default tag. Returns
+// UNAVAILABLE unless `compared_version` is still the current version of `model_tag`.
+absl::Status ChangeDefaultTag(pb::IndexRecord& index, std::string_view model_tag,
+                              uint64_t compared_version, const VersionComparison& comparison);
+absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag);
 // Unpublishes the tag if it is served, and forgets its versions.
-absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag,
-                       const std::optional<DefaultVersionChange>& allowed_change = std::nullopt);
+absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag);
 void ClearIndex(pb::IndexRecord& index);
 
 }  // namespace flashvec

@@ -469,12 +469,26 @@ TEST_F(ReconcilerTest, UntaggedRequestsStayWithTheFirstTag) {
   }
   ASSERT_OK(UnpublishTag(index_, "old"));
   EXPECT_EQ(FindServedVersion(index_, ""), 0);
-  pb::IndexRecord other_space_index = index_;
-  ASSERT_OK(UnpublishTag(other_space_index, "newer"));
-  EXPECT_EQ(FindServedVersion(other_space_index, ""), 0);
-  ASSERT_OK(UnpublishTag(index_, "newer", DefaultVersionChange{3, 2}));
-  EXPECT_EQ(FindServedVersion(index_, ""), 2);
+  ASSERT_OK(UnpublishTag(index_, "newer"));
+  EXPECT_EQ(FindServedVersion(index_, ""), 0);
   ASSERT_OK(PublishManually(3));
+  EXPECT_EQ(FindServedVersion(index_, ""), 3);
+  ASSERT_OK(PublishAutomatically(RegisterVersion()));
+  EXPECT_EQ(FindServedVersion(index_, ""), 3);
+}
+
+TEST_F(ReconcilerTest, TheDefaultTagChangesOnlyToAServedAndComparedVersion) {
+  for (const char* model_tag : {"", "new", "new"}) {
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
+  }
+  EXPECT_THAT(ChangeDefaultTag(index_, "other", 0, {1}), IsError(kFailedPrecondition, "other"));
+  EXPECT_THAT(ChangeDefaultTag(index_, "new", 2, {1}),
+              IsError(absl::StatusCode::kUnavailable, "changed"));
+  const uint64_t epoch = index_.epoch();
+  ASSERT_OK(ChangeDefaultTag(index_, "new", 3, {1}));
+  EXPECT_EQ(FindServedVersion(index_, ""), 3);
+  EXPECT_GT(index_.epoch(), epoch);
+  ASSERT_OK(PublishAutomatically(RegisterVersion()));
   EXPECT_EQ(FindServedVersion(index_, ""), 3);
 }
 
@@ -494,26 +508,28 @@ TEST_F(ReconcilerTest, ASpaceComparisonWithAReplacedVersionMustBeRepeated) {
   PublishVersions(2);
   v1::PublishRequest request;
   request.set_version(RegisterVersion());
-  EXPECT_THAT(RequestPublication(index_, request, SpaceComparison{.served_version = 1}),
+  EXPECT_THAT(RequestPublication(index_, request, VersionComparison{.replaced_version = 1}),
               IsError(absl::StatusCode::kUnavailable, "changed"));
-  EXPECT_OK(RequestPublication(index_, request, SpaceComparison{.served_version = 2}));
+  EXPECT_OK(RequestPublication(index_, request, VersionComparison{.replaced_version = 2}));
 }
 
 TEST_F(ReconcilerTest, TheSwitchToALoadedVersionNeedsNoSpaceComparison) {
   PublishVersions(1);
-  ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion(), {.space = SpaceComparison{1}}));
+  ASSERT_OK(RequestAutomaticPublication(
+      index_, RegisterVersion(),
+      {.comparison = VersionComparison{.replaced_version = 1, .has_same_space = true}}));
   RunRounds();
-  EXPECT_EQ(FindComparedVersion(index_, 1), 0);
+  EXPECT_TRUE(HaveSameKnownSpace(index_, 1, 2));
   ASSERT_OK(PublishManually(1));
   index_.mutable_tags()->at("").set_is_rolled_back(true);
-  EXPECT_EQ(FindComparedVersion(index_, 2), 0);
+  EXPECT_TRUE(HaveSameKnownSpace(index_, 2, 1));
 
   for (const absl::Status& refusal : {absl::OkStatus(), absl::FailedPreconditionError("changed")}) {
     v1::PublishRequest request;
     request.set_version(RegisterVersion());
     request.set_mode(v1::PUBLISH_MODE_LOAD);
-    ASSERT_OK(RequestPublication(index_, request, SpaceComparison{1, refusal}));
-    EXPECT_EQ(FindComparedVersion(index_, request.version()), refusal.ok() ? 0 : 1);
+    ASSERT_OK(RequestPublication(index_, request, VersionComparison{1, refusal, refusal.ok()}));
+    EXPECT_EQ(HaveSameKnownSpace(index_, request.version(), 1), refusal.ok());
   }
 }
 

@@ -19,14 +19,11 @@ namespace {
 constexpr uint64_t kDeletedTagRetentionBuildCount = 1000;
 
 std::set<uint64_t> ListProtectedVersions(const pb::IndexRecord& index) {
-  std::set<uint64_t> versions = {index.last_default_version()};
+  std::set<uint64_t> versions;
   for (const uint64_t version : ListLoadedVersions(index)) versions.insert(version);
   for (const auto& [name, tag] : index.tags()) versions.insert(tag.displaced_canary_version());
   for (const auto& [name, tag] : index.unpublished_tags()) {
     versions.insert(tag.last_served_version());
-  }
-  for (const auto& [name, tag] : index.former_default_tags()) {
-    versions.insert({tag.source_version(), tag.target_version()});
   }
   return versions;
 }
@@ -62,20 +59,6 @@ bool IsLatestUnpublishedBuild(const pb::IndexRecord& index, uint64_t version) {
   return false;
 }
 
-// Release 0.3.0 gave each correction its own registration_change_count instead of that of its base.
-void MigrateRegistrationCounts(pb::IndexRecord& index) {
-  std::map<uint64_t, pb::VersionRecord*> records;
-  for (auto& [version, record] : *index.mutable_versions()) records[version] = &record;
-  std::map<uint64_t, uint64_t> counts_by_build;
-  for (pb::VersionRecord* record : records | std::views::values) {
-    const uint64_t build_version = record->summary().build_version();
-    const auto base = counts_by_build.find(
-        record->rebuilt_version() != 0 ? record->rebuilt_version() : build_version);
-    if (base != counts_by_build.end()) record->set_registration_change_count(base->second);
-    counts_by_build.emplace(build_version, record->registration_change_count());
-  }
-}
-
 // Orders the descending `versions` by input, newest first, and moves those to the end whose input
 // is in `retained_inputs` or is that of a higher version. A registration_change_count identifies an
 // input.
@@ -105,7 +88,6 @@ void ExpireDeletedTags(pb::IndexRecord& index) {
 
 void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count) {
   ExpireDeletedTags(index);
-  MigrateRegistrationCounts(index);
   const std::set<uint64_t> protected_versions = ListProtectedVersions(index);
   std::set<uint64_t> retained_inputs;
   // By model tag and IsUnservedCorrection. Those must neither expire at once nor displace a build.

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "catalog/record_migration.h"
+
 namespace flashvec {
 namespace {
 
@@ -33,6 +35,7 @@ TEST(RetentionTest, CorrectionsOfAnEarlierReleaseExpireBeforeStoredBuilds) {
       }
     }
     (*index.mutable_tags())[""].set_current_version(5);
+    MigrateIndexRecord(index);
     for (const uint64_t version : {6, 7, 8}) {
       AddVersionOfEarlierRelease(index, version).clear_was_publication_requested();
       ExpireVersions(index, 4);

@@ -13,7 +13,7 @@ namespace {
 absl::StatusOr<uint64_t> FindCurrentVersion(const IndexView& index, std::string_view model_tag) {
   if (model_tag.empty() && index.default_version != 0) return index.default_version;
   const auto current = index.current_versions.find(model_tag);
-  if (current != index.current_versions.end()) return current->second;
+  if (!model_tag.empty() && current != index.current_versions.end()) return current->second;
   if (index.current_versions.empty()) {
     return absl::NotFoundError(
         absl::StrFormat("index \"%s\" has no published version", index.name));
@@ -22,6 +22,12 @@ absl::StatusOr<uint64_t> FindCurrentVersion(const IndexView& index, std::string_
   const auto append_tag = [](std::string* output, const auto& entry) {
     absl::StrAppendFormat(output, "\"%s\"", entry.first);
   };
+  if (model_tag.empty()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "index \"%s\" does not serve a default model tag; it serves %s; pass one as model_tag, or "
+        "run `flashvec set-default`",
+        index.name, absl::StrJoin(index.current_versions, ", ", append_tag)));
+  }
   return absl::FailedPreconditionError(
       absl::StrFormat("index \"%s\" does not serve model_tag \"%s\"; it serves %s", index.name,
                       model_tag, absl::StrJoin(index.current_versions, ", ", append_tag)));

@@ -1,0 +1,98 @@
+#include "control/fleet/version_comparison.h"
+
+#include <string>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/space/space_change.h"
+#include "catalog/records.h"
+#include "catalog/version_schema.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionRecord& served,
+                                            const pb::VersionRecord& candidate) {
+  ASSIGN_OR_RETURN(const auto served_manifest, ReadManifest(store, GetManifestRef(served)));
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(candidate)));
+  return flashvec::FindSpaceChange(store, served_manifest, manifest);
+}
+
+absl::Status CompareSpaces(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
+                           VersionComparison& comparison) {
+  const uint64_t served_version = comparison.replaced_version;
+  if (HaveSameKnownSpace(index, version, served_version)) return absl::OkStatus();
+  const absl::StatusOr<std::string> difference =
+      FindSpaceChange(store, index.versions().at(served_version), index.versions().at(version));
+  if (IsMissingOrDamaged(difference.status())) {
+    comparison.refusal = absl::FailedPreconditionError(
+        absl::StrCat("the embedding spaces of version ", version, " and the served version ",
+                     served_version, " cannot be compared: ", difference.status().message(),
+                     "; see `flashvec verify`, or pass --allow-space-change"));
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(difference.status());
+  comparison.has_same_space = difference->empty();
+  if (!difference->empty()) comparison.refusal = MakeSpaceChangeError(served_version, *difference);
+  return absl::OkStatus();
+}
+
+// If the manifest of an earlier format is lost, only the part in `record` is known.
+absl::StatusOr<v1::VersionSummary> ReadSchema(ObjectStore& store, const pb::VersionRecord& record) {
+  v1::VersionSummary summary = record.summary();
+  if (record.format_version() >= kFirstFormatWithSchema) return summary;
+  const absl::StatusOr<pb::VersionManifest> manifest = ReadManifest(store, GetManifestRef(record));
+  if (IsMissingOrDamaged(manifest.status())) return summary;
+  RETURN_IF_ERROR(manifest.status());
+  DescribeSchema(*manifest, summary);
+  return summary;
+}
+
+absl::Status CompareSchemas(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
+                            bool allows_dimension_change, VersionComparison& comparison) {
+  const uint64_t served_version = comparison.replaced_version;
+  if (version == served_version) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto served, ReadSchema(store, index.versions().at(served_version)));
+  ASSIGN_OR_RETURN(auto candidate, ReadSchema(store, index.versions().at(version)));
+  if (allows_dimension_change) candidate.clear_dimension();
+  comparison.refusal.Update(CheckSchemaCompatibility(served_version, served, candidate));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<VersionComparison> CompareWithReplacedVersion(ObjectStore& store,
+                                                             const pb::IndexRecord& index,
+                                                             const v1::PublishRequest& request) {
+  const uint64_t version = request.version();
+  VersionComparison comparison;
+  if (request.mode() == v1::PUBLISH_MODE_UNLOAD || !index.versions().contains(version)) {
+    return comparison;
+  }
+  comparison.replaced_version =
+      FindReplacedVersion(index, index.versions().at(version).summary().model_tag());
+  if (comparison.replaced_version == 0) return comparison;
+  if (!request.allow_space_change()) {
+    RETURN_IF_ERROR(CompareSpaces(store, index, version, comparison));
+  }
+  if (!request.allow_schema_change()) {
+    RETURN_IF_ERROR(
+        CompareSchemas(store, index, version, request.allow_space_change(), comparison));
+  }
+  return comparison;
+}
+
+absl::StatusOr<VersionComparison> CompareWithDefaultVersion(
+    ObjectStore& store, const pb::IndexRecord& index, const v1::SetDefaultTagRequest& request) {
+  const uint64_t version = FindCurrentVersion(index, request.model_tag());
+  VersionComparison comparison = {.replaced_version = FindLastDefaultVersion(index)};
+  if (version != 0 && comparison.replaced_version != 0 && !request.allow_schema_change()) {
+    RETURN_IF_ERROR(
+        CompareSchemas(store, index, version, /*allows_dimension_change=*/false, comparison));
+  }
+  return comparison;
+}
+
+}  // namespace flashvec
