@@ -193,6 +193,7 @@ void QueryExecutor::WriteResponse() {
   response.set_version(query_.pinned.data().version());
   response.set_epoch(query_.pinned.index->epoch);
   response.set_denylist_revision(query_.pinned.index->denylist_revision);
+  response.set_has_signed_ids(query_.pinned.data().manifest().has_signed_ids());
   response.mutable_ids()->Assign(answer.ids.begin(), answer.ids.end());
   response.mutable_distances()->Assign(answer.distances.begin(), answer.distances.end());
   response.set_is_below_target(plan_.IsBelowTarget());
