@@ -266,7 +266,7 @@ std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
     const auto header = LoadUnaligned<ListHeader>(list);
     const Codec& list_codec = codec.GetListCodec(header);
     SummarizeList(list_codec, layout, list, &summary[layout.GetListOffset(index)]);
-    if (!value_column) continue;
+    if (!value_column || header.entry_count == 0) continue;
     const char* codes = list + list_codec.layout().attribute_offsets[*value_column];
     const size_t code_bits = layout.sections[*value_column].code_bits;
     const auto read_code = [&](size_t entry) { return ReadPackedId(codes, code_bits, entry); };
