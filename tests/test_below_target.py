@@ -21,7 +21,7 @@ def test_rows_that_the_codes_cannot_rank_are_refused_or_flagged(
     base, log = generate_rows_and_log()
     is_near = np.isin(np.arange(len(base)), list_nearest_ids(base))
     path, build_options = write_input(tmp_path, base, log, is_near=is_near)
-    build_options |= {"k_range": f"{K}:{K}", "max_excluded_ids": 0, "copies": 8}
+    build_options |= {"k_range": f"{K}:{K}", "max_excluded_ids": 0, "no_precise_lists": True}
     cluster.build("items", path, "cosine", **build_options)
     client = cluster.connect()
     assert not client.search(

@@ -87,7 +87,9 @@ def test_build_warns_about_input_that_it_does_not_use(start_cluster, dataset, tm
 
 def test_build_reports_its_use_of_the_store_and_the_workers(start_cluster, dataset):
     cluster = start_cluster(nodes=1)
-    build = cluster.build("items", dataset.base_path, copies=1, max_excluded_ids=0, **OPTIONS)
+    build = cluster.build(
+        "items", dataset.base_path, copies=1, no_precise_lists=True, max_excluded_ids=0, **OPTIONS
+    )
     # An input this small is its own training sample, which is one of these copies.
     assert 2 < build["peak_store_bytes"] / dataset.base.nbytes < 4
     assert 0 < build["worker_busy_share"] <= 1

@@ -124,7 +124,7 @@ def build_with_distant_queries(cluster, directory, k, **options):
 
 @pytest.mark.parametrize("k", [1, 10])
 def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path, k):
-    base, queries = build_with_distant_queries(cluster, tmp_path, k, copies=8)
+    base, queries = build_with_distant_queries(cluster, tmp_path, k, no_precise_lists=True)
     client = cluster.connect()
     send_until_version_changes(client, queries[400:], k, 1)
     assert_promise_holds(measure_recalls(client, base, queries[:400], k)[0], k)
@@ -136,7 +136,7 @@ def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path
 def test_long_audit_of_another_index_does_not_delay_a_correction(start_cluster, tmp_path):
     settings = {"controller.min_audit_interval_s": 5, "controller.task_lease_s": 300}
     cluster = start_cluster(nodes=1, workers=1, settings=settings)
-    _, queries = build_with_distant_queries(cluster, tmp_path, 10, copies=8)
+    _, queries = build_with_distant_queries(cluster, tmp_path, 10, no_precise_lists=True)
     cluster.build("other", tmp_path / "sample.fbin", k_range="10:10", max_excluded_ids=0)
     client = cluster.connect()
     # A correction needs 300 distinct queries.
@@ -167,7 +167,7 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     random = np.random.default_rng(1)
     base, sample = generate_mix(random, 3000, 10_000), generate_mix(random, 2000, 0)
     build_and_delete_input(
-        cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0, copies=8
+        cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0, no_precise_lists=True
     )
     center = generate_mix(random, 0, 1)
     denied_ids = search_exactly(base, center, 3000)[0][0]
@@ -207,14 +207,20 @@ def build_with_missed_k_below_range(cluster, directory, **options):
 
 def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=4, settings=FREQUENT_AUDITS)
-    base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, copies=8)
+    base, queries, traffic = build_with_missed_k_below_range(
+        cluster, tmp_path, no_precise_lists=True
+    )
     client = cluster.connect()
     send_until_version_changes(client, traffic, 10, 1)
     assert_promise_holds(measure_recalls(client, base, queries, 10)[0], 10)
 
 
 @pytest.mark.parametrize(
-    ("may_rebuild", "options"), [(False, {"copies": 8}), (True, {"bits_per_dimension": 5})]
+    ("may_rebuild", "options"),
+    [
+        (False, {"no_precise_lists": True}),
+        (True, {"bits_per_dimension": 5, "no_precise_lists": True}),
+    ],
 )
 def test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range(
     start_cluster, tmp_path, may_rebuild, options
@@ -235,7 +241,9 @@ def test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused(
 ):
     settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": False}
     cluster = start_cluster(nodes=1, workers=4, settings=settings)
-    base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, copies=8)
+    base, queries, traffic = build_with_missed_k_below_range(
+        cluster, tmp_path, no_precise_lists=True
+    )
     usual = generate_region(np.random.default_rng(2), 4500, 30, 30)
     batches = itertools.cycle(zip(np.split(usual, 50), np.split(traffic[:500], 50), strict=True))
     client = cluster.connect()
@@ -258,7 +266,7 @@ def test_distinct_queries_with_an_extreme_norm_do_not_fail_a_correction(start_cl
     cluster = start_cluster(nodes=1, workers=4, settings=settings)
     random = np.random.default_rng(1)
     base, log = np.split(generate_mix(random, 0, 6000), [5000])
-    options = {"k_range": "10:10", "max_excluded_ids": 0, "copies": 8}
+    options = {"k_range": "10:10", "max_excluded_ids": 0, "no_precise_lists": True}
     build_and_delete_input(cluster, tmp_path, base, log, "l2", **options)
     client = cluster.connect()
     # The extreme queries are 4% of the requests, and a far larger share of the audited ones.
@@ -277,7 +285,12 @@ def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(clust
     base, log, traffic = np.split(np.float32(rows), [10_000, 12_000])
     # The codes cannot rank 200 variants of one row.
     variants = np.float32(random.normal(np.repeat(base[:1], 200, axis=0), 0.0005))
-    options = {"k_range": "300:300", "max_excluded_ids": 0, "bits_per_dimension": 8}
+    options = {
+        "k_range": "300:300",
+        "max_excluded_ids": 0,
+        "bits_per_dimension": 8,
+        "no_precise_lists": True,
+    }
     build_and_delete_input(
         cluster, tmp_path, np.concatenate([base, variants]), log, "l2", **options
     )

@@ -55,7 +55,7 @@ def test_correction_keeps_answering_a_k_whose_requests_reach_the_target(start_cl
     variants /= np.linalg.norm(variants, axis=1, keepdims=True)
     base, log, usual = np.split(generate_region(random, 10_600, 30, 30), [5000, 6000])
     base = np.concatenate([base, np.float32(variants)])
-    options = {"k_range": "300:300", "max_excluded_ids": 0, "copies": 8}
+    options = {"k_range": "300:300", "max_excluded_ids": 0, "no_precise_lists": True}
     build_and_delete_input(cluster, tmp_path, base, log, **options)
     hard = generate_mix(random, 0, 400)
     batches = itertools.cycle(zip(np.split(usual, 50), np.split(hard, 50), strict=True))

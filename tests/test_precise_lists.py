@@ -70,8 +70,8 @@ def test_queries_keep_the_promise_as_soon_as_their_nearest_rows_are_denied(clust
 
 
 def test_a_rebuild_restores_recall_when_the_precise_lists_are_too_coarse(start_cluster, tmp_path):
-    # At 64 dimensions, the precise lists are not raw.
-    cluster = start_cluster(nodes=2, workers=4, settings=FREQUENT_AUDITS)
+    # At 64 dimensions on three nodes, raw precise lists would exceed the flash budget.
+    cluster = start_cluster(nodes=3, workers=4, settings=FREQUENT_AUDITS)
     generator = np.random.default_rng(5)
     vectors = np.float32(generator.normal(size=(17_000, 64)))
     base, log = np.split(vectors / np.linalg.norm(vectors, axis=1, keepdims=True), [16_000])

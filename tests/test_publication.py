@@ -184,8 +184,8 @@ def test_version_with_a_corrupt_object_is_refused(index):
 def test_too_little_drive_space_is_refused_and_serving_continues(cluster, start_cluster, tmp_path):
     dataset = generate_dataset(tmp_path, 25_000, dimension=16)
     index = ServedIndex(cluster, dataset, "size_probe")
-    # Explicit copies omit the precise lists, as the small drives below do.
-    index.build_version(shard_overlap=1, copies=8)
+    # The small drives below have no space for precise lists.
+    index.build_version(shard_overlap=1, omit_precise_lists=True)
     list_bytes = sum(shard.list_bytes for shard in index.get_served_shards())
     # Each of the two nodes has room for two versions, but not for three.
     drive_size_mb = int(2.9 * list_bytes) >> 20

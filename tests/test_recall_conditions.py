@@ -132,7 +132,12 @@ def test_only_denied_ids_near_a_query_raise_its_list_count(build_index, tmp_path
 def test_gate_refuses_codes_that_are_too_coarse_for_the_denylist(build_index, tmp_path):
     generator = np.random.default_rng(1)
     base, queries = generator.normal(size=(10_000, 16)), 0.003 * generator.normal(size=(700, 16))
-    options = {"k_range": "10:10", "max_excluded_ids": 0, "bits_per_dimension": 5}
+    options = {
+        "k_range": "10:10",
+        "max_excluded_ids": 0,
+        "bits_per_dimension": 5,
+        "no_precise_lists": True,
+    }
     index = build_index(base, queries[100:], queries[:100], "l2", 10, **options)
     central_ids = np.argsort(np.linalg.norm(base, axis=1))[:5000]
     index.cluster.run("deny", INDEX, ids=write_matrix(tmp_path / "central.u64bin", central_ids))

@@ -317,6 +317,7 @@ absl::Status RunBenchmark(const std::filesystem::path& directory) {
   spec.set_object_prefix("profile");
   spec.set_metric(kInnerProduct);
   spec.set_copies(absl::GetFlag(FLAGS_copies));
+  spec.set_omit_precise_lists(spec.copies() > 0);
   spec.mutable_promise()->set_min_k(1000);
   spec.mutable_promise()->set_max_k(3000);
   spec.mutable_promise()->set_max_excluded_ids(1000);

@@ -1,6 +1,6 @@
 // Precise lists: one more copy of a partition's rows, raw or with the longest codes. They form its
 // last group, which the router lacks. Only a query whose results the other lists cannot rank reads
-// them; see journal/bug-denied-region.md.
+// them; see journal/precise-lists.md.
 #pragma once
 
 #include <cstdint>
@@ -10,9 +10,9 @@
 
 namespace flashvec {
 
-// Sets `precise_list_encoding` of `codec` if ComputeCopiesBesidePreciseLists is high enough or
-// HasSpareDriveSpace, unless `spec` sets the size of the lists. `codec` has its value
-// lists, and `raw_type` fits the rows.
+// Gives `codec` the most precise ones that fit the flash budget. If none do, or if it has
+// attributes, they may also use spare drive space. `codec` has its value lists, and `raw_type` fits
+// the rows.
 void ChoosePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count, pb::RawType raw_type,
                         pb::Codec& codec);
 

@@ -39,7 +39,7 @@ class ChoosePreciseListsTest : public testing::Test {
   pb::BuildSpec spec_;
 };
 
-TEST_F(ChoosePreciseListsTest, ChoosesTheHighestPrecisionThatFitsOnEveryNode) {
+TEST_F(ChoosePreciseListsTest, ChoosesTheHighestPrecisionWithinTheFlashBudget) {
   EXPECT_EQ(ChooseBits(32), 32);
   EXPECT_EQ(ChooseBits(128), 12);
   EXPECT_EQ(ChooseBits(128, pb::RAW_TYPE_UINT8), 8);
@@ -59,33 +59,40 @@ TEST_F(ChoosePreciseListsTest, TakesSpaceFromTheDefaultOverlapButNotFromReplicas
   EXPECT_EQ(ChooseBits(32), 0);
 }
 
-TEST_F(ChoosePreciseListsTest, ExceedsTheFlashBudgetOnlyIfTheDrivesHaveSpace) {
-  spec_.set_node_count(40);
+TEST_F(ChoosePreciseListsTest, ExceedsTheFlashBudgetOnlyIfNoneFitItAndTheDrivesHaveSpace) {
+  spec_.set_node_count(42);
   spec_.set_replica_count(6);
   spec_.set_max_overlapping_bytes(600 * kVectorCount);
   EXPECT_EQ(ChooseBits(128), 0);
   spec_.set_max_overlapping_bytes(1200 * kVectorCount);
   EXPECT_EQ(ChooseBits(128), 12);
   EXPECT_EQ(ChooseBits(128, pb::RAW_TYPE_UINT8), 8);
+  spec_.set_max_overlapping_bytes(100'000 * kVectorCount);
+  EXPECT_EQ(ChooseBits(128), 32);
+  spec_.set_replica_count(2);
+  EXPECT_EQ(ChooseBits(64), 12);
 }
 
-TEST_F(ChoosePreciseListsTest, TakesSpaceFromTheOverlapOnlyWithTwiceTheFlashBudget) {
-  spec_.set_node_count(6);
-  spec_.set_max_overlapping_bytes(1200 * kVectorCount);
-  EXPECT_GT(ChooseBits(128), 0);
-  spec_.set_max_overlapping_bytes(1100 * kVectorCount);
-  EXPECT_EQ(ChooseBits(128), 0);
+TEST_F(ChoosePreciseListsTest, AddsThemOnDrivesThatHoldOnlyTheFlashBudget) {
+  spec_.set_node_count(40);
+  spec_.set_max_overlapping_bytes(1150 / 2 * kVectorCount);
+  EXPECT_GE(ChooseBits(128), 6);
 }
 
-TEST_F(ChoosePreciseListsTest, AddsNoneOnSmallDrivesOrToListsOfAnExplicitSize) {
+TEST_F(ChoosePreciseListsTest, AddsNoneOnSmallDrivesOrIfTheSpecOmitsThem) {
   spec_.set_max_overlapping_bytes(80 * kVectorCount);
   EXPECT_EQ(ChooseBits(32), 0);
   spec_.clear_max_overlapping_bytes();
-  spec_.set_copies(1);
+  spec_.set_omit_precise_lists(true);
   EXPECT_EQ(ChooseBits(32), 0);
-  spec_.clear_copies();
+}
+
+TEST_F(ChoosePreciseListsTest, FitsThemBesideExplicitCopiesAndBits) {
   spec_.set_bits_per_dimension(3);
-  EXPECT_EQ(ChooseBits(32), 0);
+  spec_.set_copies(8);
+  EXPECT_EQ(ChooseBits(32), 32);
+  spec_.set_copies(26);
+  EXPECT_EQ(ChooseBits(32), 12);
 }
 
 TEST_F(ChoosePreciseListsTest, LowersThePrecisionToFitTheSpaceThatOtherIndexesLeave) {
@@ -172,7 +179,7 @@ TEST_F(PreciseListsTest, RawListsKeepTheInnerProductsOfRowsFarFromTheOrigin) {
 
 TEST_F(PreciseListsTest, VerificationRequiresEveryPrimaryInThePreciseLists) {
   pb::BuildSpec spec = MakeCoarseSpec(kL2, MakeGaussianMatrix(2000, 16));
-  spec.set_copies(2);
+  spec.set_omit_precise_lists(true);
   ASSERT_OK_AND_ASSIGN(LocalBuild build, Build(spec));
   build.manifest.mutable_codec()->set_precise_list_encoding(kRawEncoding);
   ASSERT_OK_AND_ASSIGN(const Codec codec, Codec::FromProto(build.manifest.codec()));

@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include <absl/strings/str_format.h>
+
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
@@ -29,9 +31,13 @@ constexpr double kListSpaceMargin = 1.05;
 constexpr double kMemoryCapBytes = 8;
 // ChooseShardScheme gives a shard this many replicas before it adds overlap.
 constexpr double kMinReservedReplicaCount = 3;
-// The share of a version's drive space that it may take if precise lists make it sharded. Its
-// required replicas then grow, and no later publication can reclaim those.
-constexpr double kMaxShardedDriveShare = 0.5;
+// The share of a version's drive space that is spare. Precise lists enlarge its required replicas,
+// which no later publication can reclaim.
+constexpr double kSpareDriveShare = 0.5;
+// Fewer cost a query more lists than the shards' overlap saves; see journal/shard-scheme.md.
+constexpr double kMinListCopies = 4;
+// With this many, a query reads no more lists than it would in shards.
+constexpr double kMinUnshardedListCopies = 6;
 
 // The number of vectors, in those of at most kBudgetDimension components.
 double ScaleVectorCount(uint64_t vector_count, uint32_t dimension) {
@@ -94,6 +100,57 @@ double GetMaxPreciseCopyBytes(const pb::BuildSpec& spec, uint64_t vector_count,
                   ClusteringOptions().copies * hot_bytes_per_copy + cold_bytes);
 }
 
+// The copies of the index that ResolveShardScheme would use without a limit of space.
+double CountUsefulIndexCopies(const pb::BuildSpec& spec) {
+  if (spec.shard_overlap() > 0) return spec.shard_overlap() * spec.replica_count();
+  if (spec.node_count() > 0) return spec.node_count();
+  return spec.replica_count() * std::max(1.0, spec.shard_count() / 2.0);
+}
+
+// Of those, the copies for the shards' replicas and for an explicit `shard_overlap`.
+double CountRequiredIndexCopies(const pb::BuildSpec& spec) {
+  const double useful_count = CountUsefulIndexCopies(spec);
+  if (spec.shard_overlap() > 0) return useful_count;
+  return std::min(useful_count, std::max(CountReplicaCopies(spec), kMinReservedReplicaCount));
+}
+
+// The most ClusteringOptions::copies with which one copy of the index fits `copy_bytes`, including
+// the precise lists of `codec`. May be negative. Without hot entries in `space`, all rows are hot.
+double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
+                                       const pb::Codec& codec, const pb::ListSpace& space,
+                                       double copy_bytes) {
+  const double max_bytes = std::min(copy_bytes, GetMaxPreciseCopyBytes(spec, vector_count, codec));
+  const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
+  return (max_bytes - EstimatePreciseListBytes(vector_count, codec) - cold_bytes) /
+         hot_bytes_per_copy;
+}
+
+// The part of `limit` for each of `index_copy_count` copies of the index.
+double ComputeCopyBytes(const pb::BuildSpec& spec, uint64_t vector_count, const pb::Codec& codec,
+                        SpaceLimit limit, double index_copy_count) {
+  const double scaled_vector_count = ScaleVectorCount(vector_count, codec.dimension());
+  // The budget must still hold after a second node is added.
+  const double budget_bytes =
+      std::min(ComputeFlashBytes(spec, scaled_vector_count) / index_copy_count,
+               kFlashBudgetBytes * scaled_vector_count / 2);
+  if (limit == SpaceLimit::kFlashBudget || !spec.has_max_overlapping_bytes()) return budget_bytes;
+  return std::max(budget_bytes, kSpareDriveShare * GetDriveBytes(spec) / index_copy_count);
+}
+
+// ComputeMaxListCopies without precise lists and without its lower limit.
+double ComputeCopiesWithinFlashBudget(const pb::BuildSpec& spec, uint64_t vector_count,
+                                      const pb::Codec& codec, const pb::ListSpace& space) {
+  if (space.hot_entry_count() == 0) return HUGE_VAL;
+  const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
+  const double node_bytes =
+      ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension())) /
+      spec.node_count();
+  const double unsharded_copies = (node_bytes - cold_bytes) / hot_bytes_per_copy;
+  if (unsharded_copies >= kMinUnshardedListCopies) return unsharded_copies;
+  const uint32_t shard_count = CountShards(spec.node_count(), spec.replica_count());
+  return (node_bytes - cold_bytes / shard_count) / hot_bytes_per_copy;
+}
+
 // The most copies of the index that the nodes together may hold.
 double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
   const double replica_count = spec.replica_count();
@@ -110,13 +167,27 @@ double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lis
   double copy_count =
       std::min(kFlashBudgetBytes * vector_count / list_bytes,
                (kMemoryCapBytes * vector_count * replica_count - router_bytes) / centroid_bytes);
-  // Precise lists exceed both budgets rather than remove a replica. Each list has one centroid.
+  // Precise lists were sized for these replicas by an estimate, whose error must not remove one.
   const double precise_share =
       EstimatePreciseListBytes(lists.vector_count(), lists.codec()) / list_bytes;
   if (copy_count >= CountReplicaCopies(spec) * (1 - precise_share)) {
     copy_count = std::max(copy_count, CountReplicaCopies(spec));
   }
   return std::min(copy_count, GetDriveBytes(spec) / list_bytes);
+}
+
+void AddFlashBudgetWarning(const pb::BuildSpec& spec, const pb::VersionManifest& lists,
+                           std::vector<std::string>& warnings) {
+  if (!lists.codec().has_precise_list_encoding() ||
+      HasSpaceForPreciseLists(spec, lists.vector_count(), lists.codec(),
+                              SpaceLimit::kFlashBudget)) {
+    return;
+  }
+  warnings.push_back(absl::StrFormat(
+      "the precise lists take %.0f bytes per vector in each replica, and use spare drive space "
+      "beyond the flash budget of %.0f for all replicas; --no-precise-lists omits them",
+      EstimatePreciseListBytes(1, lists.codec()),
+      kFlashBudgetBytes * ScaleVectorCount(1, lists.dimension())));
 }
 
 pb::ShardCut CreateSingleShard(const ShardScheme& scheme, uint32_t partition_count) {
@@ -148,62 +219,30 @@ absl::StatusOr<Matrix> ReadLoggedQueries(const TaskContext& context) {
 
 }  // namespace
 
-double CountUsefulIndexCopies(const pb::BuildSpec& spec) {
-  if (spec.shard_overlap() > 0) return spec.shard_overlap() * spec.replica_count();
-  if (spec.node_count() > 0) return spec.node_count();
-  return spec.replica_count() * std::max(1.0, spec.shard_count() / 2.0);
-}
-
-double CountRequiredIndexCopies(const pb::BuildSpec& spec) {
-  const double useful_count = CountUsefulIndexCopies(spec);
-  if (spec.shard_overlap() > 0) return useful_count;
-  return std::min(useful_count, std::max<double>(spec.replica_count(), kMinReservedReplicaCount));
-}
-
-double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
-                                       const pb::Codec& codec, const pb::ListSpace& space,
-                                       double index_copy_count) {
-  const double precise_bytes = EstimatePreciseListBytes(vector_count, codec);
-  if (precise_bytes == 0) return 0;
-  const double scaled_vector_count = ScaleVectorCount(vector_count, codec.dimension());
-  const double max_bytes =
-      std::min({ComputeFlashBytes(spec, scaled_vector_count) / index_copy_count,
-                kFlashBudgetBytes * scaled_vector_count / 2,
-                GetMaxPreciseCopyBytes(spec, vector_count, codec)});
-  const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
-  return (max_bytes - precise_bytes - cold_bytes) / hot_bytes_per_copy;
-}
-
-bool HasSpareDriveSpace(const pb::BuildSpec& spec, uint64_t vector_count, const pb::Codec& codec) {
-  double bytes = kFlashBudgetBytes * ScaleVectorCount(vector_count, codec.dimension());
-  if (codec.has_precise_list_encoding()) {
-    const auto [hot_bytes_per_copy, cold_bytes] =
-        EstimateListBytes(vector_count, codec, pb::ListSpace());
-    const double copy_bytes = kMinListCopies * hot_bytes_per_copy + cold_bytes +
-                              EstimatePreciseListBytes(vector_count, codec);
-    if (copy_bytes > GetMaxPreciseCopyBytes(spec, vector_count, codec)) return false;
-    bytes = std::max(
-        bytes, copy_bytes * std::max(CountRequiredIndexCopies(spec), CountReplicaCopies(spec)));
-  }
-  return bytes <= kMaxShardedDriveShare * GetDriveBytes(spec);
+bool HasSpaceForPreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
+                             const pb::Codec& codec, SpaceLimit limit) {
+  const double copy_bytes =
+      ComputeCopyBytes(spec, vector_count, codec, limit, CountRequiredIndexCopies(spec));
+  return MakePreciseListProto(codec).list_capacity() > 0 &&
+         ComputeCopiesBesidePreciseLists(spec, vector_count, codec, pb::ListSpace(), copy_bytes) >=
+             (spec.copies() > 0 ? spec.copies() : kMinListCopies);
 }
 
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space) {
+  if (spec.copies() > 0) return HUGE_VAL;
+  double copies = ComputeCopiesWithinFlashBudget(spec, vector_count, codec, space);
   if (codec.has_precise_list_encoding()) {
-    return std::max(kMinListCopies,
-                    ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space,
-                                                    CountUsefulIndexCopies(spec)));
+    const bool fits_budget =
+        HasSpaceForPreciseLists(spec, vector_count, codec, SpaceLimit::kFlashBudget);
+    const double copy_bytes =
+        ComputeCopyBytes(spec, vector_count, codec,
+                         fits_budget ? SpaceLimit::kFlashBudget : SpaceLimit::kSpareDrives,
+                         CountUsefulIndexCopies(spec));
+    copies = std::min(
+        copies, ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space, copy_bytes));
   }
-  if (space.hot_entry_count() == 0) return HUGE_VAL;
-  const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
-  const double node_bytes =
-      ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension())) /
-      spec.node_count();
-  const double unsharded_copies = (node_bytes - cold_bytes) / hot_bytes_per_copy;
-  if (unsharded_copies >= kMinUnshardedListCopies) return unsharded_copies;
-  const uint32_t shard_count = CountShards(spec.node_count(), spec.replica_count());
-  return std::max(kMinListCopies, (node_bytes - cold_bytes / shard_count) / hot_bytes_per_copy);
+  return std::max(kMinListCopies, copies);
 }
 
 ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
@@ -260,7 +299,9 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
     AddBlobs(pin->blobs.Find(pb::BLOB_TRAFFIC_SAMPLE), task);
   }
   if (!history.spec().has_base_manifest()) RETURN_IF_ERROR(AddRemainingVerifyTasks(history, stage));
-  return stage.Finish();
+  StagePlan plan = stage.Finish();
+  AddFlashBudgetWarning(history.spec(), lists, plan.warnings);
+  return plan;
 }
 
 absl::Status RunDesignShardsTask(TaskContext& context) {
