@@ -103,14 +103,18 @@ def _add_condition(
             condition.values.add(**_convert_value(attribute, value))
 
 
-def convert_filter(conditions: Filter) -> search_pb2.Filter:
+def add_conditions(message: search_pb2.Filter, conditions: Filter) -> None:
     if not isinstance(conditions, Mapping) or not all(isinstance(key, str) for key in conditions):
         raise InvalidArgumentError(
             f"filter is {conditions!r:.64}; expected a dict by attribute name"
         )
-    message = search_pb2.Filter()
     for attribute, value in conditions.items():
         operands = value if isinstance(value, Mapping) and value else {"$eq": value}
         for operator, operand in operands.items():
             _add_condition(message, attribute, operator, operand)
+
+
+def convert_filter(conditions: Filter) -> search_pb2.Filter:
+    message = search_pb2.Filter()
+    add_conditions(message, conditions)
     return message

@@ -13,7 +13,7 @@ import numpy.typing as npt
 from flashvec._columns import check_index_holds_no_ids, pack_integers, read_column
 from flashvec._connection import MAX_REQUEST_BYTES
 from flashvec._errors import DeadlineExceededError, InvalidArgumentError
-from flashvec._filters import MAX_FILTER_BYTES, Filter, convert_filter
+from flashvec._filters import MAX_FILTER_BYTES, Filter, add_conditions
 from flashvec._raw_messages import derive_raw_message_type
 from flashvec.v1 import search_pb2
 
@@ -172,20 +172,22 @@ def create_request_encoder(
         version=version,
         exclude_ids=b"" if exclude_ids is None else convert_ids(exclude_ids).tobytes(),
         min_epoch=min_epoch,
-        filter=None if filter is None else convert_filter(filter),
         priority=_PRIORITIES[priority],
         min_revision=min_revision,
         allow_below_target=allow_below_target,
     )
-    if filter and (byte_count := request.filter.ByteSize()) > MAX_FILTER_BYTES:
-        raise InvalidArgumentError(
-            f"filter has {byte_count} bytes; the limit is {MAX_FILTER_BYTES}"
-        )
+    if filter is not None:
+        add_conditions(request.filter, filter)
 
     def encode_request(query: Vectors, start_time: float | None = None) -> bytes:
         request.timeout_us = compute_remaining_us(timeout, start_time or time.monotonic())
         request.query = query.tobytes()
         message = bytes(request.SerializeToString())
+        # ByteSize serializes the filter again.
+        if len(message) > MAX_FILTER_BYTES and request.filter.ByteSize() > MAX_FILTER_BYTES:
+            raise InvalidArgumentError(
+                f"filter has {request.filter.ByteSize()} bytes; the limit is {MAX_FILTER_BYTES}"
+            )
         if len(message) > MAX_REQUEST_BYTES:
             raise InvalidArgumentError(
                 f"a query of dimension {query.size} with {len(request.exclude_ids) // 8} "

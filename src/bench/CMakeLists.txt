@@ -1,1 +1,1 @@
-flashvec_add_module(bench flashvec_build flashvec_client flashvec_dataset)
+flashvec_add_module(bench flashvec_build flashvec_client flashvec_dataset flashvec_writelog)

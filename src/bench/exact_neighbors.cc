@@ -7,9 +7,9 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/stages/attributes.h"
 #include "build/stages/snapshot.h"
 #include "build/task/stored_rows.h"
+#include "index/attributes/code_filter.h"
 #include "index/encoding/distance_resolution.h"
 #include "index/kernels/exact_search.h"
 #include "util/parallel.h"
@@ -25,6 +25,19 @@ absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
                                                   absl::FunctionRef<bool(uint64_t id)> is_denied) {
   const AttributeColumns& attributes = manifest.codec().attributes();
   ASSIGN_OR_RETURN(const CodeFilter code_filter, CodeFilter::Compile(attributes, filter));
+  std::vector<uint64_t> codes;
+  return SearchEligibleRows(store, manifest, queries, k, thread_count,
+                            [&](uint64_t id, std::string_view tuple) {
+                              codes.clear();
+                              AppendAttributeCodes(attributes, tuple, codes);
+                              return !is_denied(id) && code_filter.MatchesRow(codes);
+                            });
+}
+
+absl::StatusOr<GroundTruth> SearchEligibleRows(
+    ObjectStore& store, const pb::VersionManifest& manifest, MatrixView queries, size_t k,
+    size_t thread_count,
+    absl::FunctionRef<bool(uint64_t id, std::string_view attribute_tuple)> is_eligible) {
   const Metric metric = manifest.metric();
   Matrix canonical_queries(queries);
   for (size_t row = 0; row < queries.row_count(); ++row) {
@@ -41,8 +54,13 @@ absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
   }
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
   RETURN_IF_ERROR(ReadSnapshot(snapshot, metric, store, [&](const InputBatch& batch) {
-    const VectorBatch rows =
-        SelectEligibleRows(batch, EncodeAttributes(attributes, batch), code_filter, is_denied);
+    VectorBatch rows{Matrix(0, queries.dimension())};
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      const auto& tuples = batch.attribute_tuples;
+      if (!is_eligible(batch.ids[row], tuples.empty() ? std::string_view() : tuples[row])) continue;
+      rows.ids.push_back(batch.ids[row]);
+      rows.vectors.AppendRow(batch.canonical_vectors.row(row));
+    }
     if (rows.ids.empty()) return absl::OkStatus();
     RunInParallel(searches.size(), thread_count,
                   [&](size_t index) { searches[index].AddVectors(rows.vectors, rows.ids); });

@@ -22,4 +22,10 @@ absl::StatusOr<GroundTruth> ComputeExactNeighbors(
     size_t thread_count, const v1::Filter& filter = {},
     absl::FunctionRef<bool(uint64_t id)> is_denied = [](uint64_t) { return false; });
 
+// The same search among the rows for which `is_eligible` is true.
+absl::StatusOr<GroundTruth> SearchEligibleRows(
+    ObjectStore& store, const pb::VersionManifest& manifest, MatrixView queries, size_t k,
+    size_t thread_count,
+    absl::FunctionRef<bool(uint64_t id, std::string_view attribute_tuple)> is_eligible);
+
 }  // namespace flashvec

@@ -23,12 +23,13 @@ constexpr auto kStartDelay = std::chrono::milliseconds(20);
 class LoadRun {
  public:
   LoadRun(SearchTransport& transport, const Workload& workload, const LoadOptions& options,
-          TimePoint start_time)
+          TimePoint start_time, Duration duration)
       : transport_(transport),
         workload_(workload),
         options_(options),
         start_time_(start_time),
-        has_answer_(options.scored_query_count),
+        spread_duration_(options.spreads_kept_answers ? duration : Duration::zero()),
+        is_answer_final_(options.scored_query_count),
         answers_(options.scored_query_count) {}
 
   TimePoint start_time() const { return start_time_; }
@@ -75,8 +76,13 @@ class LoadRun {
       std::call_once(first_error_flag_, [&] { first_error_ = result.error_message; });
     } else if (request.perturbation_seed == 0 && request.query_index < answers_.size() &&
                (options_.scored_version == 0 || result.version == options_.scored_version) &&
-               !has_answer_[request.query_index].test_and_set()) {
-      answers_[request.query_index] = {request.k, std::move(result.ids), result.denylist_revision};
+               !is_answer_final_[request.query_index]) {
+      const std::lock_guard lock(answers_mutex_);
+      answers_[request.query_index] = {request.k, std::move(result.ids), result.denylist_revision,
+                                       result.revision};
+      if (request.offset >= spread_duration_ / std::ssize(answers_) * request.query_index) {
+        is_answer_final_[request.query_index] = true;
+      }
     }
   }
 
@@ -84,7 +90,9 @@ class LoadRun {
   const Workload& workload_;
   const LoadOptions& options_;
   const TimePoint start_time_;
-  std::vector<std::atomic_flag> has_answer_;
+  const Duration spread_duration_;
+  std::vector<std::atomic<bool>> is_answer_final_;
+  std::mutex answers_mutex_;
   std::vector<KeptAnswer> answers_;
   std::once_flag first_error_flag_;
   std::string first_error_;
@@ -97,7 +105,7 @@ LoadRecord RunOpenLoop(SearchTransport& transport, const Workload& workload,
                        const LoadOptions& options) {
   std::vector<RequestOutcome> outcomes(schedule.size());
   std::latch pending_requests(std::ssize(schedule));
-  LoadRun run(transport, workload, options, Clock::now() + kStartDelay);
+  LoadRun run(transport, workload, options, Clock::now() + kStartDelay, duration);
 
   const auto send_share = [&](size_t first_index) {
     // The default timer slack of 50 us would count as latency.
@@ -127,7 +135,7 @@ LoadRecord RunClosedLoop(SearchTransport& transport, const Workload& workload, s
   };
   std::deque<Caller> callers;
   std::latch active_callers(static_cast<ptrdiff_t>(concurrency));
-  LoadRun run(transport, workload, options, Clock::now());
+  LoadRun run(transport, workload, options, Clock::now(), duration);
 
   const std::function<void(Caller&)> send_next = [&](Caller& caller) {
     const Duration offset = Clock::now() - run.start_time();

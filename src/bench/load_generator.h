@@ -27,6 +27,8 @@ struct LoadOptions {
   size_t scored_query_count = 0;
   // Unless 0, answers of other versions are not kept.
   uint64_t scored_version = 0;
+  // The kept answers are from evenly spaced times of the run, instead of the first of each query.
+  bool spreads_kept_answers = false;
 };
 
 struct RequestOutcome {
@@ -46,6 +48,7 @@ struct KeptAnswer {
   uint32_t k = 0;
   std::vector<uint64_t> ids;
   uint64_t denylist_revision = 0;
+  uint64_t revision = 0;
 };
 
 struct LoadRecord {
@@ -53,7 +56,7 @@ struct LoadRecord {
   Duration duration{0};
   // In order of scheduled time.
   std::vector<RequestOutcome> outcomes;
-  // The first answer to each scored query, by query index.
+  // One answer to each scored query, by query index.
   std::vector<KeptAnswer> answers;
   // The message of the first refusal.
   std::string first_error;

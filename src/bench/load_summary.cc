@@ -71,7 +71,7 @@ std::vector<QueryRecall> ScoreAnswers(std::span<const KeptAnswer> answers,
                                       const GroundTruth& ground_truth) {
   std::vector<QueryRecall> recalls;
   for (uint32_t query_index = 0; query_index < answers.size(); ++query_index) {
-    const auto& [k, ids, denylist_revision] = answers[query_index];
+    const auto& [k, ids, denylist_revision, revision] = answers[query_index];
     if (k == 0) continue;
     recalls.push_back(
         {query_index, k, RecallScorer(ground_truth[query_index]).ComputeRecall(ids, k)});

@@ -24,23 +24,23 @@ constexpr auto kRoutingTableTimeout = std::chrono::seconds(15);
 
 class NativeTransport final : public SearchTransport {
  public:
-  explicit NativeTransport(const ClientOptions& options) : client_(options) {
-    client_.WaitUntilConnected(kConnectTimeout);
+  explicit NativeTransport(std::unique_ptr<Client> client) : client_(std::move(client)) {
+    client_->WaitUntilConnected(kConnectTimeout);
   }
 
   void SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result) override {
-    client_.SearchAsync(query, std::move(on_result));
+    client_->SearchAsync(query, std::move(on_result));
   }
 
   void WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
                              uint64_t version) override {
-    if (!client_.WaitUntilRoutesLoaded(index, model_tag, kRoutingTableTimeout, version)) {
+    if (!client_->WaitUntilRoutesLoaded(index, model_tag, kRoutingTableTimeout, version)) {
       spdlog::warn("the routing table of index {} is not loaded; queries go to any node", index);
     }
   }
 
  private:
-  Client client_;
+  const std::unique_ptr<Client> client_;
 };
 
 class GrpcTransport final : public SearchTransport {
@@ -109,18 +109,26 @@ class GrpcTransport final : public SearchTransport {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<SearchTransport>> ConnectNative(
-    const std::vector<std::string>& addresses, const Security& security, size_t thread_count) {
+absl::StatusOr<std::unique_ptr<Client>> CreateClient(const std::vector<std::string>& addresses,
+                                                     const Security& security,
+                                                     size_t thread_count) {
   try {
-    return std::make_unique<NativeTransport>(
+    return std::make_unique<Client>(
         ClientOptions{.addresses = addresses,
                       .token = security.GetToken(Role::kQuery),
                       .tls_ca_file = security.options().tls_ca_file,
                       .allow_insecure = security.options().allow_insecure,
-                      .thread_count = thread_count});
+                      .thread_count = thread_count,
+                      .write_token = security.GetToken(Role::kWrite)});
   } catch (const std::invalid_argument& error) {
     return absl::InvalidArgumentError(error.what());
   }
+}
+
+absl::StatusOr<std::unique_ptr<SearchTransport>> ConnectNative(
+    const std::vector<std::string>& addresses, const Security& security, size_t thread_count) {
+  ASSIGN_OR_RETURN(auto client, CreateClient(addresses, security, thread_count));
+  return std::make_unique<NativeTransport>(std::move(client));
 }
 
 absl::StatusOr<std::unique_ptr<SearchTransport>> ConnectGrpc(

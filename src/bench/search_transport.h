@@ -28,6 +28,10 @@ class SearchTransport {
                                      uint64_t /*version*/) {}
 };
 
+// Returns a client with the query and write tokens of `security`.
+absl::StatusOr<std::unique_ptr<Client>> CreateClient(const std::vector<std::string>& addresses,
+                                                     const Security& security, size_t thread_count);
+
 // Both functions wait a few seconds for their connections, and succeed even if nodes are down.
 
 // The C++ client, with its failover, on `thread_count` threads.

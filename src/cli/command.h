@@ -92,6 +92,7 @@ void AddBuildCommands(CommandLine& command_line);
 void AddAdminCommands(CommandLine& command_line);
 void AddVerifyCommands(CommandLine& command_line);
 void AddSearchCommand(CommandLine& command_line);
+void AddWriteCommands(CommandLine& command_line);
 void AddGenerateCommand(CommandLine& command_line);
 void AddBenchCommands(CommandLine& command_line);
 void AddPlanCommand(CommandLine& command_line);

@@ -41,6 +41,7 @@ int main(int argc, char** argv) {
   flashvec::AddAdminCommands(command_line);
   flashvec::AddVerifyCommands(command_line);
   flashvec::AddSearchCommand(command_line);
+  flashvec::AddWriteCommands(command_line);
   flashvec::AddGenerateCommand(command_line);
   flashvec::AddBenchCommands(command_line);
   flashvec::AddPlanCommand(command_line);

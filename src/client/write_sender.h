@@ -1,4 +1,4 @@
-// Sends the writes of a Client.
+// Sends the writes of a Client. See journal/client-writes.md.
 #pragma once
 
 #include <functional>

@@ -42,6 +42,32 @@ int RankEmbeddingName(std::string_view column_name) {
   return 0;
 }
 
+absl::StatusOr<size_t> FindEmbeddingColumn(std::span<const ColumnDescription> columns,
+                                           const VectorReaderOptions& options) {
+  const bool has_preferred_column =
+      std::ranges::any_of(columns, [&](const ColumnDescription& column) {
+        return column.is_number_list && column.name == options.preferred_embedding_column;
+      });
+  const std::string& embedding_name = has_preferred_column && options.embedding_column.empty()
+                                          ? options.preferred_embedding_column
+                                          : options.embedding_column;
+  const std::vector<size_t> embeddings = FindColumns(columns, [&](const ColumnDescription& column) {
+    return column.is_number_list && (embedding_name.empty() || column.name == embedding_name);
+  });
+  if (embeddings.size() > 1) {
+    return MakeColumnError(columns,
+                           absl::StrCat("several columns hold lists of numbers, so ",
+                                        options.preferred_embedding_column.empty()
+                                            ? "set --embedding-column"
+                                            : "pass --queries with only that of the queries"));
+  }
+  if (embeddings.empty()) {
+    const std::string name = embedding_name.empty() ? "" : " named '" + embedding_name + "'";
+    return MakeColumnError(columns, absl::StrCat("no column", name, " holds lists of numbers"));
+  }
+  return embeddings[0];
+}
+
 }  // namespace
 
 absl::Status MakeColumnError(std::span<const ColumnDescription> columns, std::string_view problem) {
@@ -169,29 +195,10 @@ absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> colu
 
 absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription> columns,
                                               const VectorReaderOptions& options) {
-  const bool has_preferred_column =
-      std::ranges::any_of(columns, [&](const ColumnDescription& column) {
-        return column.is_number_list && column.name == options.preferred_embedding_column;
-      });
-  const std::string& embedding_name = has_preferred_column && options.embedding_column.empty()
-                                          ? options.preferred_embedding_column
-                                          : options.embedding_column;
-  const std::vector<size_t> embeddings = FindColumns(columns, [&](const ColumnDescription& column) {
-    return column.is_number_list && (embedding_name.empty() || column.name == embedding_name);
-  });
-  if (embeddings.size() > 1) {
-    return MakeColumnError(columns,
-                           absl::StrCat("several columns hold lists of numbers, so ",
-                                        options.preferred_embedding_column.empty()
-                                            ? "set --embedding-column"
-                                            : "pass --queries with only that of the queries"));
+  ColumnSelection selection;
+  if (!options.ignores_vectors) {
+    ASSIGN_OR_RETURN(selection.embedding_index, FindEmbeddingColumn(columns, options));
   }
-  if (embeddings.empty()) {
-    const std::string name = embedding_name.empty() ? "" : " named '" + embedding_name + "'";
-    return MakeColumnError(columns, absl::StrCat("no column", name, " holds lists of numbers"));
-  }
-
-  ColumnSelection selection{embeddings[0]};
   if (!options.ignores_ids) {
     ASSIGN_OR_RETURN(selection.id_index, FindIdColumn(columns, options.id_column));
   }

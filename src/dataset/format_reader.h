@@ -77,7 +77,8 @@ std::string DescribeQueryColumnConflict(std::string_view name, std::string_view 
 std::string DescribeIdCandidates(std::span<const std::string> names);
 
 struct ColumnSelection {
-  size_t embedding_index = 0;
+  // SIZE_MAX with `ignores_vectors`.
+  size_t embedding_index = SIZE_MAX;
   std::optional<size_t> id_index;
   // See VectorSchema.
   std::vector<std::string> other_columns;

@@ -132,7 +132,8 @@ class JsonLinesReader final : public VectorReader {
                              (IsSparkVector(value) && !options.accepts_ambiguous_columns)});
     }
     ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
-    embedding_field_ = columns[selection.embedding_index].name;
+    ignores_vectors_ = options.ignores_vectors;
+    if (!ignores_vectors_) embedding_field_ = columns[selection.embedding_index].name;
     schema_.has_ids = selection.id_index.has_value();
     if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
     schema_.other_columns = selection.other_columns;
@@ -144,8 +145,13 @@ class JsonLinesReader final : public VectorReader {
     is_query_log_ = options.is_query_log;
     accepts_invalid_vectors_ = options.accepts_invalid_vectors;
     for (const std::string& name : options.attribute_columns) {
-      attribute_fields_.push_back({name, FindPartitionKey(path, name, options).value_or("")});
+      const std::optional<std::string> partition_key = FindPartitionKey(path, name, options);
+      if (ignores_vectors_ && !partition_key && object[name].error() != simdjson::SUCCESS) {
+        return MakeColumnError(columns, absl::StrCat("no column is named '", name, "'"));
+      }
+      attribute_fields_.push_back({name, partition_key.value_or("")});
     }
+    if (ignores_vectors_) return absl::OkStatus();
     ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
     schema_.dimension = embedding.dimension;
     RETURN_IF_ERROR(ValidateDimension(schema_.dimension));
@@ -179,8 +185,12 @@ class JsonLinesReader final : public VectorReader {
       ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
       if (line.empty()) return MakeRowError(row, "the file ends before this row");
       ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
-      RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
-      RETURN_IF_ERROR(CheckOtherFields(row, object));
+      if (ignores_vectors_) {
+        RETURN_IF_ERROR(CheckHasFieldsOfFirstRow(row, object));
+      } else {
+        RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
+        RETURN_IF_ERROR(CheckOtherFields(row, object));
+      }
       if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch));
       if (!attribute_fields_.empty()) batch.attribute_tuples.emplace_back();
       for (size_t index = 0; const AttributeField& field : attribute_fields_) {
@@ -224,6 +234,19 @@ class JsonLinesReader final : public VectorReader {
       if (name == embedding_field_) continue;
       return MakeRowError(
           row, "row 0 has no id, but " + DescribeIdCandidates(std::vector{std::string(name)}));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status CheckHasFieldsOfFirstRow(uint64_t row, simdjson::dom::object object) const {
+    constexpr std::string_view kRule = "; every row of an update must have the same fields";
+    for (const std::string& name : schema_.other_columns) {
+      if (object[name].error() == simdjson::SUCCESS) continue;
+      return MakeRowError(row, absl::StrCat("field '", name, "' is missing", kRule));
+    }
+    for (const auto [name, value] : object) {
+      if (name == id_field_ || std::ranges::count(schema_.other_columns, name) > 0) continue;
+      return MakeRowError(row, absl::StrCat("field '", name, "' is not in the first row", kRule));
     }
     return absl::OkStatus();
   }
@@ -309,6 +332,7 @@ class JsonLinesReader final : public VectorReader {
   std::string embedding_field_;
   std::string id_field_ = "id";
   bool ignores_ids_ = false;
+  bool ignores_vectors_ = false;
   bool is_embedding_field_inferred_ = false;
   bool is_embedding_field_preferred_ = false;
   bool is_query_log_ = false;

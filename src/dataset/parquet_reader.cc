@@ -165,6 +165,7 @@ class ParquetReader final : public VectorReader {
     for (const std::string& name : options.attribute_columns) {
       RETURN_IF_ERROR(OpenAttributeColumn(path, name, options));
     }
+    if (options.ignores_vectors) return absl::OkStatus();
     ASSIGN_OR_RETURN(const Embedding embedding, ReadEmbedding(0));
     schema_.dimension = embedding.dimension;
     RETURN_IF_ERROR(ValidateDimension(schema_.dimension));
@@ -204,7 +205,7 @@ class ParquetReader final : public VectorReader {
     if (schema_.has_ids) result.ids.resize(range.row_count);
     for (size_t i = 0; i < range.row_count; ++i) {
       const uint64_t row = range.first_row + i;
-      RETURN_IF_ERROR(DecodeEmbedding(row, result.vectors.row(i)));
+      if (schema_.dimension > 0) RETURN_IF_ERROR(DecodeEmbedding(row, result.vectors.row(i)));
       if (!attributes_.empty()) {
         RETURN_IF_ERROR(ReadAttributes(row, range.stored_attribute_mask,
                                        result.attribute_tuples.emplace_back()));
@@ -241,10 +242,13 @@ class ParquetReader final : public VectorReader {
       }
     }
     ASSIGN_OR_RETURN(ColumnSelection selection, SelectColumns(columns, options));
-    schema_.embedding_column = fields[selection.embedding_index]->name();
-    ASSIGN_OR_RETURN(schema_.element_type,
-                     GetElementType(*GetComponentType(fields[selection.embedding_index]->type())));
-    table_.SelectValueColumn(selection.embedding_index);
+    if (!options.ignores_vectors) {
+      schema_.embedding_column = fields[selection.embedding_index]->name();
+      ASSIGN_OR_RETURN(
+          schema_.element_type,
+          GetElementType(*GetComponentType(fields[selection.embedding_index]->type())));
+      table_.SelectValueColumn(selection.embedding_index);
+    }
     schema_.has_ids = selection.id_index.has_value();
     schema_.other_columns = std::move(selection.other_columns);
     if (selection.id_index) return table_.SelectIdColumn(*selection.id_index);

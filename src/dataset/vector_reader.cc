@@ -33,6 +33,9 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& 
   ASSIGN_OR_RETURN(const FileFormat format, DetectFileFormat(file.path, source));
   if (format == FileFormat::kParquet) return OpenParquetReader(file.path, source, options);
   if (format == FileFormat::kJsonLines) return OpenJsonLinesReader(file.path, source, options);
+  if (options.ignores_vectors) {
+    return absl::InvalidArgumentError("only Parquet and JSON Lines files have attributes");
+  }
   if (!options.attribute_columns.empty()) {
     return absl::InvalidArgumentError("--attribute-columns needs Parquet or JSON Lines input");
   }

@@ -49,6 +49,9 @@ struct VectorReaderOptions {
   bool is_query_log = false;
   // Neither selects nor validates an id column.
   bool ignores_ids = false;
+  // Reads only the ids and attributes of Parquet or JSON Lines, with a dimension of 0. A missing
+  // field is then no null: every JSON row must have the fields of the first.
+  bool ignores_vectors = false;
   // Parquet and JSON Lines. A field that a JSON row lacks is null.
   std::vector<std::string> attribute_columns;
   // The attributes whose partition directories hold strings, even where a value reads as a number.

@@ -224,6 +224,7 @@ void AddBenchCommands(CommandLine& command_line) {
   AddWorkloadOptions(command, arguments);
   AddMultiMachineOptions(command, arguments.options);
   AddScoringOptions(command, arguments.options);
+  AddUpsertOptions(command, arguments.options.upserts);
   AddReportOptions(command, arguments.options.report);
 
   auto [merge_command, merge_arguments] = command_line.AddCommand(

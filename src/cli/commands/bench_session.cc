@@ -13,8 +13,10 @@
 #include "client/search_messages.h"
 #include "dataset/ground_truth.h"
 #include "util/parallel.h"
+#include "util/periodic_thread.h"
 #include "util/status.h"
 #include "util/status_macros.h"
+#include "writelog/log_reader.h"
 
 namespace flashvec {
 namespace {
@@ -22,6 +24,7 @@ namespace {
 constexpr size_t kDefaultExactQueryCount = 1000;
 constexpr size_t kConcurrencyPerServingThread = 8;
 constexpr size_t kServingThreadsPerSender = 10;
+constexpr auto kLogPollInterval = std::chrono::seconds(1);
 constexpr auto kClosedLoopTimeout = std::chrono::seconds(5);
 
 absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries,
@@ -50,15 +53,6 @@ absl::Status CheckVersionHasAnswered(const RecordedRun& run) {
       run.version.version(), other_answer->version));
 }
 
-absl::StatusOr<GroundTruth> SearchVersionExactly(const StoredVersion& version, MatrixView queries,
-                                                 size_t k, const v1::Filter& filter,
-                                                 const Denylist& denylist) {
-  std::cerr << absl::StreamFormat("Computing the exact neighbors of %d queries among %d vectors\n",
-                                  queries.row_count(), version.manifest.vector_count());
-  return ComputeExactNeighbors(*version.store, version.manifest, queries, k, GetAvailableCpuCount(),
-                               filter, [&](uint64_t id) { return denylist.Contains(id); });
-}
-
 }  // namespace
 
 BenchSession::BenchSession(const ClusterConnection& cluster, MatrixView queries,
@@ -81,6 +75,10 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
   BenchSession session(cluster, queries, std::move(options), std::move(collector));
   session.version_ = version;
   RETURN_IF_ERROR(session.CountThreads());
+  if (const BenchOptions& bench = session.options_; !bench.upserts.input.inputs.empty()) {
+    ASSIGN_OR_RETURN(session.write_load_, CreateWriteLoad(cluster, bench.upserts, bench.query,
+                                                          version.summary(), queries.row(0)));
+  }
   RETURN_IF_ERROR(session.LoadGroundTruth());
   ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
                                                               session.options_.thread_count));
@@ -123,6 +121,28 @@ absl::Status BenchSession::LoadDenylist() {
   return absl::OkStatus();
 }
 
+absl::Status BenchSession::SearchStoredRows(MatrixView queries) {
+  const VersionSelector selector{options_.query.index, version_.version()};
+  ASSIGN_OR_RETURN(const StoredVersion stored, cluster_->OpenVersion(selector));
+  std::cerr << absl::StreamFormat("Computing the exact neighbors of %d queries among %d vectors\n",
+                                  queries.row_count(), stored.manifest.vector_count());
+  const size_t max_k = options_.workload.max_k;
+  const v1::Filter filter = CreateFilterMessage(options_.query.filter);
+  const auto is_denied = [denylist = denylist_](uint64_t id) { return denylist.Contains(id); };
+  // Only an index with writes has a log.
+  const bool has_log = !absl::IsDataLoss(ReadLogRange(*stored.store, selector.index).status());
+  if (write_load_ || has_log) {
+    ASSIGN_OR_RETURN(live_ground_truth_,
+                     LiveGroundTruth::Create(stored.store, stored.manifest, has_log, queries, max_k,
+                                             filter, is_denied));
+  } else {
+    ASSIGN_OR_RETURN(ground_truth_,
+                     ComputeExactNeighbors(*stored.store, stored.manifest, queries, max_k,
+                                           GetAvailableCpuCount(), filter, is_denied));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status BenchSession::LoadGroundTruth() {
   const bool has_file = !options_.ground_truth_file.empty();
   const size_t query_count =
@@ -135,18 +155,14 @@ absl::Status BenchSession::LoadGroundTruth() {
                  "cannot read the denylist, which recall depends on (or pass --recall-queries 0)"));
 
   if (!has_file) {
-    ASSIGN_OR_RETURN(const StoredVersion stored,
-                     cluster_->OpenVersion({options_.query.index, version_.version()}));
-    auto exact = SearchVersionExactly(stored, queries_.SliceRows(0, query_count), max_k,
-                                      CreateFilterMessage(options_.query.filter), denylist_);
-    RETURN_IF_ERROR(AddContext(exact.status(),
-                               "cannot compute ground truth from the stored vectors (pass "
-                               "--groundtruth, or --recall-queries 0)"));
-    ground_truth_ = *std::move(exact);
-    return absl::OkStatus();
+    scored_query_count_ = query_count;
+    return AddContext(SearchStoredRows(queries_.SliceRows(0, query_count)),
+                      "cannot compute ground truth from the stored vectors (pass --groundtruth, or "
+                      "--recall-queries 0)");
   }
   ASSIGN_OR_RETURN(ground_truth_, ReadGroundTruth(MakeLocalFile(options_.ground_truth_file)));
   ground_truth_.resize(std::min(ground_truth_.size(), query_count));
+  scored_query_count_ = ground_truth_.size();
   const size_t neighbor_count = ground_truth_.empty() ? 0 : ground_truth_.front().size();
   // A filter may match fewer than k rows.
   if (options_.query.filter.empty() &&
@@ -215,6 +231,30 @@ absl::StatusOr<std::vector<QueryRecall>> BenchSession::ScoreRun(std::vector<Kept
       "the denylist has changed so that no answer can be scored; run bench again");
 }
 
+absl::StatusOr<LiveRecalls> BenchSession::ScoreLiveRows(std::vector<KeptAnswer> answers) {
+  const QueryArguments& query = options_.query;
+  ASSIGN_OR_RETURN(const v1::VersionInfo version,
+                   cluster_->FindVersion({query.index, query.version, query.model_tag}));
+  const auto has_other_denylist = [&](const KeptAnswer& answer) {
+    return answer.k != 0 && answer.denylist_revision != denylist_revision_;
+  };
+  // A compaction keeps the live rows and the `input_version`.
+  if (version.summary().input_version() != version_.summary().input_version() ||
+      std::ranges::any_of(answers, has_other_denylist)) {
+    return absl::FailedPreconditionError(
+        "a publication or a denial has changed the ground truth; run bench again");
+  }
+  ASSIGN_OR_RETURN(LiveRecalls result, live_ground_truth_->ScoreAnswers(answers));
+  const size_t answer_count = answers.size() - std::ranges::count(answers, 0U, &KeptAnswer::k);
+  if (result.recalls.size() == answer_count) return result;
+  const std::string message =
+      absl::StrFormat("the writes of the run leave the exact neighbors of %d of %d answers unknown",
+                      answer_count - result.recalls.size(), answer_count);
+  if (result.recalls.empty()) return absl::FailedPreconditionError(message);
+  std::cerr << "Warning: " << message << '\n';
+  return result;
+}
+
 LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
   return {.index = options_.query.index,
           .model_tag = options_.query.model_tag,
@@ -223,8 +263,9 @@ LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
           .filter = options_.query.filter,
           .timeout = options_.timeout.value_or(default_timeout),
           .thread_count = options_.thread_count,
-          .scored_query_count = ground_truth_.size(),
-          .scored_version = version_.version()};
+          .scored_query_count = scored_query_count_,
+          .scored_version = live_ground_truth_ != nullptr ? 0 : version_.version(),
+          .spreads_kept_answers = live_ground_truth_ != nullptr};
 }
 
 absl::StatusOr<BenchReport> BenchSession::RunPoisson(double rate_qps, Duration duration) {
@@ -277,6 +318,17 @@ absl::Status BenchSession::WaitForStartTime() {
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::optional<WriteSummary>> BenchSession::SendWithWrites(
+    absl::FunctionRef<void()> send_queries) {
+  // The log may not exist yet. Scoring reports a lasting error.
+  const PeriodicThread log_reader(kLogPollInterval, [this] {
+    if (live_ground_truth_ != nullptr) live_ground_truth_->ReadNewWrites().IgnoreError();
+  });
+  if (write_load_) return write_load_->RunBesideQueries(send_queries);
+  send_queries();
+  return std::nullopt;
+}
+
 absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()> send_load) {
   RETURN_IF_ERROR(WaitForStartTime());
   RecordedRun run{.index = options_.query.index,
@@ -284,12 +336,28 @@ absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()
                   .generator_index = options_.workload.generator_index,
                   .stats_before = collector_.Collect()};
   run.start_time = absl::Now();
-  run.load = send_load();
-  run.stats_after = collector_.Collect();
-  ASSIGN_OR_RETURN(run.recalls, ScoreRun(std::move(run.load.answers)));
+  const auto send_queries = [&] {
+    run.load = send_load();
+    run.stats_after = collector_.Collect();
+  };
+  ASSIGN_OR_RETURN(const std::optional<WriteSummary> writes, SendWithWrites(send_queries));
+  LiveRecalls live;
+  if (live_ground_truth_ != nullptr) {
+    ASSIGN_OR_RETURN(live, ScoreLiveRows(std::move(run.load.answers)));
+    run.recalls = live.recalls;
+  } else {
+    ASSIGN_OR_RETURN(run.recalls, ScoreRun(std::move(run.load.answers)));
+  }
   if (!ground_truth_.empty()) RETURN_IF_ERROR(CheckVersionHasAnswered(run));
   if (!options_.run_file.empty()) RETURN_IF_ERROR(WriteRecordedRun(options_.run_file, run));
-  return CreateBenchReport(run, options_.report);
+  ASSIGN_OR_RETURN(BenchReport report, CreateBenchReport(run, options_.report));
+  report.writes = writes;
+  report.written_neighbor_count = live.written_neighbor_count;
+  if (live.written_neighbor_count > 0) {
+    report.written_recall =
+        static_cast<double>(live.written_hit_count) / live.written_neighbor_count;
+  }
+  return report;
 }
 
 }  // namespace flashvec

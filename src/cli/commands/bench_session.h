@@ -13,9 +13,11 @@
 #include <absl/status/statusor.h>
 #include <absl/time/time.h>
 
+#include "bench/live_ground_truth.h"
 #include "bench/load_generator.h"
 #include "catalog/denylist.h"
 #include "cli/cluster_connection.h"
+#include "cli/commands/bench_upserts.h"
 #include "cli/commands/query_arguments.h"
 #include "cli/output/bench_report.h"
 
@@ -25,6 +27,7 @@ struct BenchOptions {
   QueryArguments query;
   WorkloadOptions workload;
   ReportOptions report;
+  UpsertArguments upserts;
   // Default: the tail latency of the service level, or 5 s in a closed loop.
   std::optional<Duration> timeout;
   // Sending threads, and as many client threads. 0 selects enough for the serving threads.
@@ -63,12 +66,17 @@ class BenchSession {
   absl::Status CountThreads();
   absl::Status LoadDenylist();
   absl::Status LoadGroundTruth();
+  absl::Status SearchStoredRows(MatrixView queries);
   absl::Status AppendRecalls(std::span<const KeptAnswer> answers,
                              std::vector<QueryRecall>& recalls) const;
   // Loads the ground truth again if the denylist has changed.
   absl::StatusOr<std::vector<QueryRecall>> ScoreRun(std::vector<KeptAnswer> answers);
+  absl::StatusOr<LiveRecalls> ScoreLiveRows(std::vector<KeptAnswer> answers);
   LoadOptions GetLoadOptions(Duration default_timeout) const;
   absl::Status WaitForStartTime();
+  // Also sends any upserts, and follows the write log.
+  absl::StatusOr<std::optional<WriteSummary>> SendWithWrites(
+      absl::FunctionRef<void()> send_queries);
   absl::StatusOr<BenchReport> Measure(absl::FunctionRef<LoadRecord()> send_load);
 
   const ClusterConnection* cluster_;
@@ -76,8 +84,12 @@ class BenchSession {
   BenchOptions options_;
   NodeStatsCollector collector_;
   std::unique_ptr<SearchTransport> transport_;
+  std::optional<WriteLoad> write_load_;
+  size_t scored_query_count_ = 0;
   GroundTruth ground_truth_;
-  // The ids that `ground_truth_` omits.
+  // Replaces `ground_truth_` for an index with writes.
+  std::unique_ptr<LiveGroundTruth> live_ground_truth_;
+  // The ids that the ground truth omits.
   Denylist denylist_;
   uint64_t denylist_revision_ = 0;
   v1::VersionInfo version_;

@@ -52,6 +52,42 @@ Json ConvertNodes(const ClusterUsage& usage) {
   return nodes;
 }
 
+Json ConvertWrites(const WriteSummary& writes) {
+  Json json = {{"written_rows", writes.written_row_count},
+               {"rows_per_s", writes.rows_per_second},
+               {"failed_rows_by_code", writes.failed_row_counts},
+               {"first_error", writes.first_error},
+               {"last_revision", writes.last_revision}};
+  for (const auto& [name, delay] : {std::pair("acknowledgement", writes.acknowledgement),
+                                    std::pair("visibility", writes.visibility)}) {
+    json[absl::StrCat(name, "_p50_ms")] = delay.p50_ms;
+    json[absl::StrCat(name, "_p99_ms")] = delay.p99_ms;
+    json[absl::StrCat(name, "_p999_ms")] = delay.p999_ms;
+    json[absl::StrCat(name, "_max_ms")] = delay.max_ms;
+  }
+  return json;
+}
+
+std::string FormatDelay(const DelaySummary& delay) {
+  return StrFormat("p50 %.1f ms, p99 %.1f, p99.9 %.1f, max %.1f", delay.p50_ms, delay.p99_ms,
+                   delay.p999_ms, delay.max_ms);
+}
+
+std::string FormatErrors(const std::map<std::string, uint64_t>& counts,
+                         const std::string& first_error) {
+  return absl::StrCat(absl::StrJoin(counts, ", ", absl::PairFormatter(" ")),
+                      "; the first: ", first_error);
+}
+
+void AppendWriteRows(const WriteSummary& writes, std::vector<std::vector<std::string>>& rows) {
+  rows.push_back(
+      {"Upserts", StrFormat("%d rows (%.0f/s)", writes.written_row_count, writes.rows_per_second)});
+  rows.push_back({"Acknowledged", FormatDelay(writes.acknowledgement)});
+  rows.push_back({"Then visible", FormatDelay(writes.visibility)});
+  if (writes.failed_row_counts.empty()) return;
+  rows.push_back({"Failed rows", FormatErrors(writes.failed_row_counts, writes.first_error)});
+}
+
 Json ConvertReport(const BenchReport& report) {
   const LatencySummary& latency = report.latency;
   const ClusterUsage& usage = report.usage;
@@ -74,6 +110,9 @@ Json ConvertReport(const BenchReport& report) {
           {"recall_mean", report.recall ? Json(report.recall->mean) : Json()},
           {"recall_p01", report.recall ? Json(report.recall->p01) : Json()},
           {"recall_query_count", report.recall ? report.recall->query_count : 0},
+          {"written_recall", report.written_recall ? Json(*report.written_recall) : Json()},
+          {"written_neighbor_count", report.written_neighbor_count},
+          {"writes", report.writes ? ConvertWrites(*report.writes) : Json()},
           {"bytes_read_per_query", DivideByAnswers(usage.bytes_read, report)},
           {"reads_per_query", DivideByAnswers(usage.read_count, report)},
           {"cpu_ms_per_query", DivideByAnswers(usage.cpu_seconds * 1e3, report)},
@@ -115,9 +154,13 @@ std::string FormatText(const BenchReport& report) {
       {"Drives", StrFormat("%.0f%% busy on average, %.0f%% at most",
                            100 * usage.drive_utilization_mean, 100 * usage.drive_utilization_max)}};
   if (latency.refused_count > 0) {
-    rows.push_back({"Refusals", absl::StrCat(absl::StrJoin(latency.refused_counts, ", ",
-                                                           absl::PairFormatter(" ")),
-                                             "; the first: ", report.first_error)});
+    rows.push_back({"Refusals", FormatErrors(latency.refused_counts, report.first_error)});
+  }
+  if (report.writes) AppendWriteRows(*report.writes, rows);
+  if (report.written_recall) {
+    rows.push_back(
+        {"Written rows", StrFormat("recall %.3f over %d exact neighbors", *report.written_recall,
+                                   report.written_neighbor_count)});
   }
   if (!usage.unmeasured_nodes.empty()) {
     rows.push_back({"Costs omit", absl::StrJoin(usage.unmeasured_nodes, ", ")});

@@ -9,6 +9,7 @@
 #include "bench/cluster_usage.h"
 #include "bench/load_summary.h"
 #include "bench/recorded_run.h"
+#include "bench/write_load.h"
 #include "cli/command.h"
 #include "flashvec/v1/admin_service.pb.h"
 
@@ -33,10 +34,17 @@ struct BenchReport {
   std::string first_error;
   // Of one run: the rate of answers within the tail latency of the service level.
   double goodput_qps = 0;
+  // Of a run with upserts.
+  std::optional<WriteSummary> writes;
+  // The exact neighbors of the scored queries that are written rows, and the share that was found.
+  uint64_t written_neighbor_count = 0;
+  std::optional<double> written_recall;
 
   double GetAnsweredRate() const { return latency.answered_count / duration_seconds; }
   bool MeetsServiceLevel() const {
-    return latency.meets_service_level && (!recall || recall->meets_promise);
+    return latency.meets_service_level && (!recall || recall->meets_promise) &&
+           written_recall.value_or(1) >= version.summary().recall().target() &&
+           (!writes || writes->failed_row_counts.empty());
   }
 };
 

@@ -1,0 +1,69 @@
+#include "bench/live_ground_truth.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "bench/exact_neighbors.h"
+#include "util/parallel.h"
+#include "util/status_macros.h"
+#include "writelog/log_reader.h"
+
+namespace flashvec {
+namespace {
+
+// An answer can be scored until a run has removed three quarters of the rows around its query
+// without writing others there.
+constexpr size_t kBaseDepthPerResult = 4;
+
+}  // namespace
+
+LiveGroundTruth::LiveGroundTruth(std::shared_ptr<ObjectStore> store,
+                                 const pb::VersionManifest& manifest, LiveRowScorer scorer)
+    : store_(std::move(store)),
+      manifest_(manifest),
+      scorer_(std::move(scorer)),
+      revision_(manifest.base_revision()) {}
+
+absl::StatusOr<std::unique_ptr<LiveGroundTruth>> LiveGroundTruth::Create(
+    std::shared_ptr<ObjectStore> store, const pb::VersionManifest& manifest, bool has_log,
+    MatrixView queries, size_t max_k, const v1::Filter& filter,
+    std::function<bool(uint64_t id)> is_denied) {
+  ASSIGN_OR_RETURN(CodeFilter code_filter,
+                   CodeFilter::Compile(manifest.codec().attributes(), filter));
+  std::unique_ptr<LiveGroundTruth> truth(new LiveGroundTruth(
+      std::move(store), manifest,
+      LiveRowScorer(GetWriteSchema(manifest), std::move(code_filter), std::move(is_denied))));
+  if (has_log) RETURN_IF_ERROR(truth->ReadNewWrites());
+  const size_t depth = kBaseDepthPerResult * max_k;
+  ASSIGN_OR_RETURN(
+      GroundTruth neighbors,
+      SearchEligibleRows(*truth->store_, manifest, queries, depth, GetAvailableCpuCount(),
+                         std::bind_front(&LiveRowScorer::IsBaseRowEligible, &truth->scorer_)));
+  truth->scorer_.SetBaseNeighbors(queries, std::move(neighbors), depth);
+  return truth;
+}
+
+absl::Status LiveGroundTruth::ReadNewWrites() {
+  ASSIGN_OR_RETURN(const LogRange range, ReadLogRange(*store_, manifest_.index()));
+  return ReadWrites(range.head_revision);
+}
+
+absl::StatusOr<LiveRecalls> LiveGroundTruth::ScoreAnswers(std::span<const KeptAnswer> answers) {
+  uint64_t last_revision = 0;
+  for (const KeptAnswer& answer : answers) last_revision = std::max(last_revision, answer.revision);
+  RETURN_IF_ERROR(ReadWrites(last_revision));
+  return scorer_.ScoreAnswers(answers, manifest_.codec(), GetAvailableCpuCount());
+}
+
+absl::Status LiveGroundTruth::ReadWrites(uint64_t last_revision) {
+  if (last_revision <= revision_) return absl::OkStatus();
+  const WriteSchema schema = GetWriteSchema(manifest_);
+  return ReadLogRecords(*store_, manifest_.index(), revision_, last_revision,
+                        [&](const pb::WriteRecord& record) {
+                          scorer_.ApplyWrite(ProjectRecord(record, schema));
+                          revision_ = record.revision();
+                          return absl::OkStatus();
+                        });
+}
+
+}  // namespace flashvec

@@ -1,0 +1,94 @@
+// Scores answers of an index with writes against the rows that were live at each one's revision.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include "bench/load_summary.h"
+#include "index/attributes/code_filter.h"
+#include "writelog/write_record.h"
+
+namespace flashvec {
+
+struct LiveRecalls {
+  std::vector<QueryRecall> recalls;
+  // Over all scored queries: the exact neighbors that are written rows, and those that were found.
+  uint64_t written_neighbor_count = 0;
+  uint64_t written_hit_count = 0;
+};
+
+// Holds every written row in memory. The rows of the base version are searched once, beforehand,
+// because a compaction may delete them during a run. Not thread-safe.
+class LiveRowScorer {
+ public:
+  LiveRowScorer(WriteSchema schema, CodeFilter filter, std::function<bool(uint64_t id)> is_denied);
+
+  // In the order of their revisions.
+  void ApplyWrite(const ProjectedWrite& write);
+
+  // Whether a row of the base version may be in an answer, after the writes so far.
+  bool IsBaseRowEligible(uint64_t id, std::string_view tuple) const;
+  // `neighbors` are the `depth` nearest of those rows for each of `queries`, or all of them.
+  void SetBaseNeighbors(MatrixView queries, GroundTruth neighbors, size_t depth);
+
+  // `answers` has one element for each query. Omits an answer whose exact neighbors are unknown:
+  // one from before SetBaseNeighbors, one that needs more base rows than their depth, and under a
+  // filter, one after an update of a base row. `codec` is that of the base version.
+  LiveRecalls ScoreAnswers(std::span<const KeptAnswer> answers, const pb::Codec& codec,
+                           size_t thread_count) const;
+
+ private:
+  // Live from `begin_revision` until before `end_revision`.
+  struct WrittenRow {
+    uint64_t begin_revision = 0;
+    uint64_t end_revision = UINT64_MAX;
+    bool is_eligible = false;
+  };
+  struct RowBlock {
+    Matrix vectors;
+    std::vector<uint64_t> ids;
+    std::vector<WrittenRow> rows;
+  };
+  struct IdState {
+    // The first upsert or delete, which removes the base row.
+    uint64_t first_revision = 0;
+    // Counts the rows of all blocks.
+    std::optional<size_t> live_row_index;
+  };
+
+  // Returns the canonical vector of the ended row, if there was one.
+  std::vector<float> EndLiveRow(IdState& state);
+  void AppendRow(uint64_t id, std::span<const float> vector, IdState& state);
+  bool IsEligible(uint64_t id, std::string_view base_tuple) const;
+  GroundTruth SearchWrittenRows(std::span<const KeptAnswer> answers, size_t thread_count) const;
+  void ScoreAnswer(uint32_t query_index, const KeptAnswer& answer,
+                   std::vector<ExactNeighbor> neighbors, LiveRecalls& result) const;
+
+  const WriteSchema schema_;
+  const CodeFilter filter_;
+  const std::function<bool(uint64_t id)> is_denied_;
+
+  uint64_t revision_ = 0;
+  std::vector<RowBlock> blocks_;
+  absl::flat_hash_map<uint64_t, IdState> id_states_;
+  // Only under a filter: the last written key of each id and attribute index.
+  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::string> written_keys_;
+
+  Matrix canonical_queries_;
+  GroundTruth base_neighbors_;
+  size_t base_depth_ = 0;
+  // The revisions whose answers can be scored.
+  uint64_t min_scored_revision_ = 0;
+  uint64_t max_scored_revision_ = UINT64_MAX;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,309 @@
+// upsert, update and delete: write the rows of files, in as many calls as they need.
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <deque>
+#include <future>
+#include <iostream>
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_format.h>
+
+#include "bench/row_writer.h"
+#include "cli/commands/id_arguments.h"
+#include "cli/commands/write_arguments.h"
+#include "util/random_id.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Leaves space for the suffix of each call.
+constexpr size_t kMaxRequestIdBytes = 100;
+// One for each of the node, the leading controller and the store; see journal/client-writes.md.
+constexpr size_t kMaxPendingCallCount = 3;
+
+struct WriteArguments {
+  std::string index;
+  std::string model_tag;
+  std::string request_id;
+  double timeout_ms = ToMilliseconds(kDefaultClientWriteTimeout);
+  uint64_t skipped_row_count = 0;
+  WriteInputArguments input;
+  // Of a delete, like `input.ids_file` and `input.id_column`.
+  std::vector<std::string> ids;
+};
+
+struct RowSource {
+  uint64_t row_count = 0;
+  size_t dimension = 0;
+  std::vector<std::string> attribute_names;
+  // Returns the next rows.
+  std::function<absl::StatusOr<VectorBatch>(size_t max_row_count)> read_rows;
+};
+
+struct RowInterval {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+struct PendingCall {
+  RowInterval rows;
+  std::future<WriteResult> result;
+};
+
+struct WriteProgress {
+  // These first rows are written or were skipped.
+  uint64_t row_count = 0;
+  // The failed call, and those that were pending beside it, by outcome.
+  std::vector<RowInterval> later_written_rows;
+  std::vector<RowInterval> unknown_rows;
+  uint64_t call_count = 0;
+  uint64_t revision = 0;
+  // Of the first call that failed.
+  absl::Status status;
+};
+
+std::atomic<bool> is_interrupted = false;
+
+// The first SIGINT or SIGTERM lets the pending call finish, and a repetition kills the process.
+void InstallInterruptHandler() {
+  struct sigaction action = {};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
+}
+
+bool MayTakeEffect(const WriteResult& result) {
+  using enum ErrorCode;
+  return result.attempt_count > 0 && (result.code == kUnavailable ||
+                                      result.code == kDeadlineExceeded || result.code == kUnknown);
+}
+
+PendingCall StartCall(Client& client, WriteOperation operation, const WriteArguments& arguments,
+                      const RowSource& source, uint64_t first_row, const VectorBatch& rows) {
+  const std::string request_id =
+      arguments.request_id + (first_row == 0 ? "" : absl::StrCat("/", first_row));
+  const WriteBatch batch{
+      .index = arguments.index,
+      .model_tag = arguments.model_tag,
+      .request_id = request_id,
+      .timeout = std::chrono::microseconds(static_cast<int64_t>(arguments.timeout_ms * 1e3))};
+  const auto promise = std::make_shared<std::promise<WriteResult>>();
+  PendingCall call{{first_row, first_row + rows.ids.size()}, promise->get_future()};
+  SendRows(client, operation, batch, source.attribute_names, rows,
+           [promise](WriteResult result) { promise->set_value(std::move(result)); });
+  return call;
+}
+
+void FinishCall(PendingCall& call, uint64_t total_row_count, WriteProgress& progress) {
+  const WriteResult result = call.result.get();
+  if (!result.ok()) {
+    if (MayTakeEffect(result)) progress.unknown_rows.push_back(call.rows);
+    const std::string context =
+        call.rows.begin == 0
+            ? ""
+            : absl::StrFormat("in the call that starts at row %d: ", call.rows.begin);
+    return progress.status.Update(
+        {static_cast<absl::StatusCode>(result.code), context + result.error_message});
+  }
+  ++progress.call_count;
+  progress.revision = std::max(progress.revision, result.revision);
+  if (!progress.status.ok()) return progress.later_written_rows.push_back(call.rows);
+  progress.row_count = call.rows.end;
+  if (progress.row_count < total_row_count) {
+    std::cerr << absl::StrFormat("Wrote %d of %d rows\n", progress.row_count, total_row_count);
+  }
+}
+
+// The ids of `source` are distinct, so the calls may take effect in any order.
+WriteProgress SendCalls(Client& client, WriteOperation operation, const WriteArguments& arguments,
+                        const RowSource& source) {
+  const size_t rows_per_call = GetMaxRowsPerWrite(source.dimension, source.attribute_names.size());
+  const uint64_t first_row = arguments.skipped_row_count;
+  WriteProgress progress{.row_count = first_row};
+  std::deque<PendingCall> calls;
+  absl::Status status;
+  for (uint64_t row = 0; row < first_row && status.ok(); row += rows_per_call) {
+    status = source.read_rows(std::min(rows_per_call, first_row - row)).status();
+  }
+  // An input without rows makes one call, which returns the current revision.
+  for (uint64_t row = first_row; status.ok();) {
+    const absl::StatusOr<VectorBatch> rows = source.read_rows(rows_per_call);
+    if (calls.size() == kMaxPendingCallCount) {
+      FinishCall(calls.front(), source.row_count, progress);
+      calls.pop_front();
+    }
+    status = is_interrupted ? absl::CancelledError("interrupted") : rows.status();
+    if (!status.ok() || !progress.status.ok()) break;
+    calls.push_back(StartCall(client, operation, arguments, source, row, *rows));
+    row = calls.back().rows.end;
+    if (row == source.row_count) break;
+  }
+  for (PendingCall& call : calls) FinishCall(call, source.row_count, progress);
+  progress.status.Update(status);
+  return progress;
+}
+
+std::string DescribeIncompleteWrite(const WriteProgress& progress, uint64_t row_count,
+                                    const std::string& request_id) {
+  std::string later_rows;
+  for (const auto& [begin, end] : progress.later_written_rows) {
+    absl::StrAppend(&later_rows, ", also rows ", begin, " to ", end - 1);
+  }
+  for (const auto& [begin, end] : progress.unknown_rows) {
+    absl::StrAppend(&later_rows, ", possibly rows ", begin, " to ", end - 1);
+  }
+  if (row_count == 0 || (progress.row_count == 0 && later_rows.empty())) {
+    return "No row was written";
+  }
+  return absl::StrFormat(
+      "The first %d of %d rows were written%s, and no others. To continue, repeat the command with "
+      "--skip-rows %d --request-id %s",
+      progress.row_count, row_count, later_rows, progress.row_count, request_id);
+}
+
+Json ConvertIntervals(std::span<const RowInterval> intervals) {
+  Json json = Json::array();
+  for (const auto& [begin, end] : intervals) {
+    json.push_back({{"first_row", begin}, {"row_count", end - begin}});
+  }
+  return json;
+}
+
+absl::StatusOr<CommandResult> WriteRows(const ClusterConnection& cluster, WriteOperation operation,
+                                        WriteArguments arguments, const RowSource& source) {
+  if (arguments.skipped_row_count > source.row_count) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--skip-rows is %d, but the input has %d rows", arguments.skipped_row_count,
+                        source.row_count));
+  }
+  if (arguments.request_id.size() > kMaxRequestIdBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--request-id exceeds %d bytes", kMaxRequestIdBytes));
+  }
+  if (arguments.request_id.empty()) arguments.request_id = absl::StrCat(GenerateRandomId());
+  ASSIGN_OR_RETURN(const auto client, CreateWriteClient(cluster));
+  InstallInterruptHandler();
+  const WriteProgress progress = SendCalls(*client, operation, arguments, source);
+  const absl::Status& status = progress.status;
+  CommandResult result{
+      .json = {{"revision", progress.revision},
+               {"row_count", source.row_count},
+               {"written_row_count", progress.row_count},
+               {"later_written_rows", ConvertIntervals(progress.later_written_rows)},
+               {"unknown_rows", ConvertIntervals(progress.unknown_rows)},
+               {"call_count", progress.call_count},
+               {"request_id", arguments.request_id}}};
+  if (status.ok()) {
+    result.text = absl::StrFormat("Wrote %d rows; index %s is at revision %d.\n",
+                                  source.row_count - arguments.skipped_row_count, arguments.index,
+                                  progress.revision);
+  } else {
+    result.status = {status.code(), absl::StrCat(status.message(), ". ",
+                                                 DescribeIncompleteWrite(progress, source.row_count,
+                                                                         arguments.request_id))};
+  }
+  return result;
+}
+
+// Reads all rows, so that a bad one is found before any is written.
+absl::Status ValidateRows(WriteInput& input, size_t dimension) {
+  std::vector<std::pair<uint64_t, uint64_t>> rows_by_id;
+  IdRange id_range;
+  while (rows_by_id.size() < input.row_count()) {
+    ASSIGN_OR_RETURN(const VectorBatch rows, input.ReadRows(GetMaxRowsPerWrite(dimension, 0)));
+    for (const uint64_t id : rows.ids) rows_by_id.emplace_back(id, rows_by_id.size());
+    id_range.AddRange(rows.id_range);
+  }
+  input.SeekToStart();
+  RETURN_IF_ERROR(id_range.CheckFitsOneType());
+  std::ranges::sort(rows_by_id);
+  const auto repeated =
+      std::ranges::adjacent_find(rows_by_id, {}, [](const auto& entry) { return entry.first; });
+  if (repeated == rows_by_id.end()) return absl::OkStatus();
+  const uint64_t id = repeated->first;
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%s: id %s is repeated from %s", input.DescribeRow(repeated[1].second),
+      id_range.min_id < 0 ? absl::StrCat(static_cast<int64_t>(id)) : absl::StrCat(id),
+      input.DescribeRow(repeated->second)));
+}
+
+template <WriteOperation kOperation>
+absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
+                                           const WriteArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  ASSIGN_OR_RETURN(
+      const v1::VersionInfo version,
+      cluster.FindVersion({.index = arguments.index, .model_tag = arguments.model_tag}));
+  ASSIGN_OR_RETURN(WriteInputOptions options,
+                   ResolveWriteInput(cluster.config(), arguments.input, version.summary()));
+  if (kOperation == WriteOperation::kUpdate) options.dimension = 0;
+  ASSIGN_OR_RETURN(WriteInput input, WriteInput::Open(options));
+  if (const uint64_t expected_count =
+          arguments.input.expected_row_count.value_or(input.row_count());
+      input.row_count() != expected_count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the input has %d rows, but --expected-rows is %d", input.row_count(), expected_count));
+  }
+  RETURN_IF_ERROR(ValidateRows(input, options.dimension));
+  return WriteRows(cluster, kOperation, arguments,
+                   {input.row_count(), options.dimension, input.attribute_names(),
+                    std::bind_front(&WriteInput::ReadRows, &input)});
+}
+
+absl::StatusOr<CommandResult> RunDelete(const GlobalOptions& global,
+                                        const WriteArguments& arguments) {
+  if (arguments.ids.empty() && arguments.input.ids_file.empty()) {
+    return absl::InvalidArgumentError("expected ids or --ids FILE");
+  }
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  ASSIGN_OR_RETURN(
+      std::vector<uint64_t> ids,
+      ReadIdArguments(arguments.ids, arguments.input.ids_file, arguments.input.id_column));
+  absl::flat_hash_set<uint64_t> distinct_ids;
+  std::erase_if(ids, [&](uint64_t id) { return !distinct_ids.insert(id).second; });
+  std::span<const uint64_t> unread_ids = ids;
+  const auto read_rows = [&](size_t max_row_count) {
+    const auto next_ids = unread_ids.first(std::min(max_row_count, unread_ids.size()));
+    unread_ids = unread_ids.subspan(next_ids.size());
+    return VectorBatch{.ids = {next_ids.begin(), next_ids.end()}};
+  };
+  return WriteRows(cluster, WriteOperation::kDelete, arguments,
+                   {.row_count = ids.size(), .read_rows = read_rows});
+}
+
+void AddCallOptions(CLI::App& command, WriteArguments& arguments) {
+  command.add_option("INDEX", arguments.index)->required();
+  command.add_option("--model-tag", arguments.model_tag, "The embedding model of the vectors");
+  command.add_option("--request-id", arguments.request_id,
+                     "Repeating the command with this id changes nothing more");
+  command.add_option("--timeout-ms", arguments.timeout_ms, "For each call of up to 10,000 rows")
+      ->check(MakeRangeValidator(0.001, 3.6e6));
+  command.add_option("--skip-rows", arguments.skipped_row_count,
+                     "Continue after the rows that an interrupted command wrote");
+}
+
+}  // namespace
+
+void AddWriteCommands(CommandLine& command_line) {
+  auto upsert = command_line.AddCommand("upsert", "Insert or replace rows",
+                                        RunFileWrite<WriteOperation::kUpsert>);
+  auto update = command_line.AddCommand("update", "Set attributes of rows",
+                                        RunFileWrite<WriteOperation::kUpdate>);
+  for (auto [command, arguments] : {upsert, update}) {
+    AddCallOptions(command, arguments);
+    AddWriteInputOptions(command, arguments.input);
+  }
+  upsert.first.add_option("--embedding-column", upsert.second.input.embedding_column,
+                          "Parquet and JSON Lines (default: the only list of numbers)");
+
+  auto [command, arguments] = command_line.AddCommand("delete", "Delete rows", RunDelete);
+  AddCallOptions(command, arguments);
+  command.add_option("ID", arguments.ids)->default_str("");
+  command.add_option("--ids", arguments.input.ids_file,
+                     "A text, CSV, Parquet, .u64bin or .npy file");
+  command.add_option("--id-column", arguments.input.id_column, "Default: id, or the only column");
+}
+
+}  // namespace flashvec
