@@ -1,0 +1,68 @@
+# Searching the rows that are written after a build
+
+The recall of a version comes from copies that the build trains on queries, and from list counts that it
+calibrates. A row that arrives later has neither, and the promise must hold among such rows alone. An answer
+must also be the same on every node, at any revision that another node pins.
+
+## An overflow for each list, or a separate index
+
+Commit e8e8d19 has both designs, and `written_rows_benchmark` runs them on the same rows.
+
+- **Overflow.** A row is routed like a query, and joins 12 of its best 64 lists, chosen for diversity. A query
+  scans the overflow of the lists that it reads. Its rows were scored in float32, so codes would lower its query time.
+- **Index.** A row joins the nearest cell of at most 128 rows, and a full cell is split by 2-means. A query scans
+  4-bit codes of the best cells, scores the candidates exactly, and stops once few results come from the later half.
+
+Each version has 800,000 rows of 64 dimensions, and a target of 0.9. The figures are the recall among the written
+rows of the exact 2,000 nearest, and the CPU time of their search. They are from one run of 500 queries on a busy
+machine, where times varied by up to a factor of 2 between runs. A *new topic* is the 16,000 rows nearest to one
+direction, which the build and its query log lacked, with the 100 queries nearest to it.
+
+| Written rows | `rec`: overflow | Index | `text`: overflow | Index | `tower`: overflow | Index |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1% | 0.924, 20 µs | 0.995, 18 µs | 0.959, 12 µs | 1.000, 16 µs | 0.899, 33 µs | 0.999, 18 µs |
+| 5% | 0.926, 87 µs | 0.961, 27 µs | 0.960, 110 µs | 0.987, 23 µs | 0.903, 173 µs | 0.974, 31 µs |
+| 20% | 0.934, 545 µs | 0.948, 93 µs | 0.967, 315 µs | 0.977, 64 µs | 0.910, 966 µs | 0.958, 127 µs |
+| 20%, 8 shards | 0.943, 733 µs | 0.979, 321 µs | 0.966, 328 µs | 0.996, 278 µs | 0.910, 1,241 µs | 0.988, 402 µs |
+| A new topic | 1.000, 930 µs | 1.000, 224 µs | 0.964, 226 µs | 1.000, 176 µs | 0.988, 318 µs | 0.999, 115 µs |
+| A new topic, 8 shards | 1.000, 887 µs | 1.000, 695 µs | 0.964, 211 µs | 1.000, 226 µs | 0.990, 350 µs | 1.000, 140 µs |
+| 5%, norms times a log-normal with sigma 1 | **0.220**, 98 µs | 0.999, 156 µs | | | **0.230**, 340 µs | 1.000, 210 µs |
+| Insertion | 50 µs | 4 µs | 50 µs | 4 µs | 55 µs | 4 µs |
+
+The index stays. A long row is a result of queries in many directions, and no fixed number of lists covers
+those. The overflow also cannot notice a shortfall, or serve a higher target. It has two advantages: a query needs
+no shard beyond those of its lists, and it could keep a code instead of the vector.
+
+## Choices within the index
+
+These are for 1,000,000 written rows in about 11,300 cells, of which 200 are results.
+
+| Question | Measurement | Choice |
+| --- | --- | --- |
+| How to rank cells | By distance plus b times the squared radius, rows with log-normal norms under `l2` get a recall of 0.17, 0.92, 0.87 and 0.81 for b = -0.3, 0, 0.3 and 0.6, while `text` needs the fewest cells at 0.3. The cosine that a residual needs to reach the bound gives 0.92, and is within 3% of the fewest cells on all three datasets | The cosine, which has no parameter |
+| Move rows to nearer cells at a split | 4% to 6% fewer cells scanned, for a fifth more time per insertion | Removed |
+| Cluster in the metric of the queries' covariance | 333 instead of 325 cells on `rec`, and 547 instead of 451 on `tower` | Not built. I had expected a large gain under `ip` |
+| When to stop | Allowing the later half of the cells 0.8 and 1.2 times the miss rate gives 0.942 and 0.889 on `tower`. With a minimum of 20 cells, the worst 2% of the `rec` queries stopped at 0.74 or less | 0.9, and at least 64 cells or the square root of all. Those queries then have 0.80 |
+| When a row is an outlier, which every query scans | At 1.75 and 2.5 radii, `tower` with varying norms scans 686 and 188 cells | 2.5 |
+| Memory layout | Cells in huge pages, the error margin inside the kernel, a vectorized ranking and candidates in the order of their bounds were changed together: from 300-440 µs to 160-270 µs | Kept |
+
+**The first rows of a new topic were lost.** They join old cells, within 2.5 radii. Once the topic has cells of its
+own, those satisfy the convergence test, and 4 of 600 rows were not found by their own vector. A cell now also has
+an outer radius, which its farthest row sets, and is ranked by the more favorable of the two. That costs other queries
+under 1% more cells.
+
+**Selective filters.** The attributes of a row are beside its vector, so each rejected candidate was a cache miss.
+Cells now have one byte for each attribute of a row. On `tower`:
+
+| Rows that match | 50% | 10% | 1% | 0.01% |
+| --- | --- | --- | --- | --- |
+| Without those bytes | 0.38 ms | 0.83 ms | 2.6 ms | 52 ms |
+| With them | 0.37 ms | 0.62 ms | 1.4 ms | 3.8 ms |
+
+## Shards
+
+The lists of a home cover its queries only through trained copies. A written row that lived with its nearest group
+would have the overflow's fault, and interchangeable homes would hold different cells and give different answers.
+So a row's id selects its shard, and a query asks every shard. Memory and insertions are divided evenly, also for
+a single new topic. The price is one call to each shard that the coordinator lacks, and 2.5 to 4 times the cells with 8 shards.
+The first 16,384 rows are on every node instead, so that an index with few writes makes no such call.
