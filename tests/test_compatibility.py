@@ -209,7 +209,8 @@ def test_catalog_backup_is_restored_and_can_be_rolled_back_to(cluster, release_d
     assert sorted(list_builds(cluster)) == VERSIONS
 
     dataset = generate_dataset(tmp_path, 5000, dimension=16)
-    cluster.build("items", dataset.base_path, "ip", queries=dataset.learn_path, k_range="10:200")
+    options = {"k_range": "10:200", "attribute_columns": "", "allow_schema_change": True}
+    cluster.build("items", dataset.base_path, "ip", queries=dataset.learn_path, **options)
     cluster.run("rollback", "items")
     check_answers(cluster, release_directory, "items", 1)
 

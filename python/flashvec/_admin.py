@@ -155,6 +155,7 @@ class AdminClient:
         allow_table_files: bool = False,
         exclude: str | Sequence[str] = (),
         expected_rows: int | None = None,
+        as_of_revision: int | None = None,
         attribute_columns: str | Sequence[str] | None = None,
         selective_attribute: str | None = None,
         queries: PathLike | None = None,
@@ -172,6 +173,8 @@ class AdminClient:
         `inputs` are files, directories, globs or s3:// URIs that the workers can read. `queries`
         is a sample of the query log. Repeating the call with one `request_id` returns the same
         build, unless it failed. `options` are other fields of StartBuildRequest.
+
+        The inputs contain every write up to `as_of_revision`, and the build adds the later ones.
 
         `metric`, the recall promise and the columns default to those of the served version. The
         first version of a model tag needs `metric`, and has a `recall_target` of 0.9, a `k_range`
@@ -203,6 +206,7 @@ class AdminClient:
                 no_attribute_columns=attribute_columns is not None and len(attribute_columns) == 0,
                 selective_attribute=selective_attribute,
             ),
+            as_of_revision=as_of_revision,
             queries_file=_resolve_location(queries),
             model_tag=model_tag,
             recall_target=recall_target,
@@ -215,24 +219,13 @@ class AdminClient:
         )
         return self._send_change("BuildService/StartBuild", request, build_pb.BuildInfo)
 
-    def recalibrate(
-        self,
-        index: str,
-        *,
-        queries: PathLike | None = None,
-        request_id: str | None = None,
-        **options: Any,
-    ) -> build_pb.BuildInfo:
-        """Publishes the served lists with a new probe model. Arguments are as in `start_build`."""
-        request = build_pb.StartBuildRequest(
-            index=index,
-            request_id=request_id or uuid.uuid4().hex,
-            queries_file=_resolve_location(queries),
-            recalibrate=True,
-            **options,
-        )
-        started_build = self._send_change("BuildService/StartBuild", request, build_pb.BuildInfo)
-        return self._follow_build(index, started_build.version, request.request_id)
+    def recalibrate(self, index: str, **options: Any) -> build_pb.BuildInfo:
+        """Publishes the served lists with a new probe model. `options` are as in `start_build`."""
+        return self._build_from_served_version(index, recalibrate=True, **options)
+
+    def rebuild(self, index: str, **options: Any) -> build_pb.BuildInfo:
+        """Publishes new lists of the served rows, with all writes so far."""
+        return self._build_from_served_version(index, rebuild=True, **options)
 
     def reshard(self, index: str, **options: Any) -> build_pb.BuildInfo:
         """Is like `recalibrate`, and also designs new shards for the present nodes and queries."""
@@ -394,6 +387,23 @@ class AdminClient:
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _build_from_served_version(
+        self,
+        index: str,
+        *,
+        queries: PathLike | None = None,
+        request_id: str | None = None,
+        **options: Any,
+    ) -> build_pb.BuildInfo:
+        request = build_pb.StartBuildRequest(
+            index=index,
+            request_id=request_id or uuid.uuid4().hex,
+            queries_file=_resolve_location(queries),
+            **options,
+        )
+        started_build = self._send_change("BuildService/StartBuild", request, build_pb.BuildInfo)
+        return self._follow_build(index, started_build.version, request.request_id)
 
     def _follow_build(
         self,

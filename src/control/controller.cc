@@ -13,6 +13,7 @@
 #include "control/builds/build_manager.h"
 #include "control/builds/live_traffic.h"
 #include "control/builds/services.h"
+#include "control/compaction/compactor.h"
 #include "control/connectivity_probe.h"
 #include "control/drift/drift_monitor.h"
 #include "control/fleet/admin_service.h"
@@ -159,13 +160,15 @@ class ElectedController final : public Controller {
     const auto write_logs = std::make_shared<FleetWriteLogs>(*store_, fleet);
     log_leader_.Exchange(write_logs->leader());
     const auto traffic = std::make_shared<LiveTraffic>(security_, fleet, *store_);
-    const auto builds =
-        BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_, fleet, traffic);
+    const auto builds = BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_,
+                                            fleet, traffic, write_logs);
     absl::Status status = builds.status();
     std::optional<DriftMonitor> drift_monitor;
+    std::optional<Compactor> compactor;
     if (builds.ok()) {
       builds_.Exchange(*builds);
       drift_monitor.emplace(options_.drift, **builds, *traffic);
+      compactor.emplace(options_.compaction, **builds, *traffic, *write_logs);
       status = MaintainEtcdUntilTermEnds(*leadership, stop_token);
     }
     connectivity_thread.request_stop();
@@ -177,6 +180,7 @@ class ElectedController final : public Controller {
     leadership.reset();
     end_reason.set_value(status);
     drift_monitor.reset();
+    compactor.reset();
     if (builds.ok()) (*builds)->Stop();
     write_logs->leader()->WaitUntilStopped();
   }

@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
+#include "control/compaction/compaction_options.h"
 #include "control/drift/drift_options.h"
 #include "control/fleet/fleet_manager.h"
 #include "control/scheduling/build_options.h"
@@ -27,6 +28,7 @@ struct ControllerOptions {
   BuildControlOptions build;
   FleetOptions fleet;
   DriftOptions drift;
+  CompactionOptions compaction;
 };
 
 // Serves BuildService, WorkerService, AdminService and LogService. Callers find the leader with

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
 
 #include "build/audit/audit_tasks.h"
+#include "build/audit/row_history.h"
 #include "build/planning/build_layout.h"
 #include "build/stages/snapshot.h"
 #include "build/task/stored_rows.h"
@@ -16,6 +18,7 @@
 #include "storage/objects/object_ref.h"
 #include "util/status.h"
 #include "util/status_macros.h"
+#include "writelog/log_reader.h"
 
 namespace flashvec {
 namespace {
@@ -36,6 +39,7 @@ pb::AnswerSample PrepareAnswers(const pb::AnswerSample& sample) {
     pb::SampledAnswer& copy = *prepared.add_answers();
     *copy.mutable_query() = answer.query();
     copy.set_k(answer.k());
+    copy.set_revision(answer.revision());
     *copy.mutable_filter() = answer.filter();
     *copy.mutable_exclude_ids() = answer.exclude_ids();
     std::ranges::sort(*copy.mutable_exclude_ids());
@@ -45,11 +49,55 @@ pb::AnswerSample PrepareAnswers(const pb::AnswerSample& sample) {
   return prepared;
 }
 
-StagePlan PlanAuditStage(std::string name, pb::TaskInput input,
-                         std::span<const pb::Snapshot> parts) {
+// Adds the writes that `answers` have seen to it. Returns the number of upserted rows by revision.
+absl::StatusOr<std::map<uint64_t, uint64_t>> AddChanges(const pb::VersionManifest& manifest,
+                                                        ObjectStore& store,
+                                                        pb::AnswerSample& answers) {
+  uint64_t last_revision = manifest.base_revision();
+  for (const pb::SampledAnswer& answer : answers.answers()) {
+    last_revision = std::max(last_revision, answer.revision());
+  }
+  const WriteSchema schema = GetWriteSchema(manifest);
+  std::map<uint64_t, uint64_t> upsert_counts;
+  const auto add_record = [&](const pb::WriteRecord& record) {
+    const ProjectedWrite write = ProjectRecord(record, schema);
+    if (!write.ids.empty()) *answers.add_changes() = DescribeChanges(write);
+    if (write.kind == pb::WRITE_KIND_UPSERT) upsert_counts[write.revision] = write.ids.size();
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(
+      ReadLogRecords(store, manifest.index(), manifest.base_revision(), last_revision, add_record));
+  return upsert_counts;
+}
+
+// Returns for each task the fields that select its rows.
+std::vector<pb::TaskInput> DivideRows(const pb::Snapshot& snapshot, const pb::AnswerSample& answers,
+                                      const std::map<uint64_t, uint64_t>& upsert_counts) {
+  // Every task also indexes all changes.
+  uint64_t min_row_count = kMinTaskRowCount;
+  for (const pb::RowChanges& changes : answers.changes()) min_row_count += changes.ids_size();
+  min_row_count = std::max(min_row_count, GetInputTaskRowCount(snapshot.vector_count()));
+  std::vector<pb::TaskInput> parts;
+  for (pb::Snapshot& part : SplitSnapshot(snapshot, min_row_count)) {
+    *parts.emplace_back().mutable_snapshot() = std::move(part);
+  }
+  uint64_t part_row_count = min_row_count;
+  for (const auto& [revision, row_count] : upsert_counts) {
+    if (part_row_count >= min_row_count) {
+      parts.emplace_back().mutable_spec()->set_input_revision(revision - 1);
+      part_row_count = 0;
+    }
+    parts.back().mutable_spec()->set_base_revision(revision);
+    part_row_count += row_count;
+  }
+  return parts;
+}
+
+StagePlan PlanAuditStage(std::string name, const pb::TaskInput& common_input,
+                         std::span<const pb::TaskInput> parts) {
   StagePlan plan{.name = std::move(name)};
-  for (const pb::Snapshot& part : parts) {
-    *input.mutable_snapshot() = part;
+  for (pb::TaskInput input : parts) {
+    input.MergeFrom(common_input);
     pb::Task& task = plan.tasks.emplace_back();
     task.mutable_id()->set_index(plan.tasks.size() - 1);
     task.set_input(input.SerializeAsString());
@@ -67,15 +115,17 @@ absl::StatusOr<std::vector<double>> ScoreAnswers(const pb::VersionManifest& mani
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
   RETURN_IF_ERROR(AddContext(CheckSnapshotUnchanged(snapshot, store),
                              "a version of format 1 or 2 needs its input files; build a new one"));
-  const std::vector<pb::Snapshot> parts = SplitSnapshot(
-      snapshot, std::max(kMinTaskRowCount, GetInputTaskRowCount(snapshot.vector_count())));
 
   pb::AnswerSample answers = PrepareAnswers(sample);
   *answers.mutable_attributes() = manifest.codec().attributes();
+  ASSIGN_OR_RETURN(const auto upsert_counts, AddChanges(manifest, store, answers));
+  const std::vector<pb::TaskInput> parts = DivideRows(snapshot, answers, upsert_counts);
   const auto find_neighbors = [&](pb::TaskKind kind,
                                   const std::string& name) -> absl::StatusOr<GroundTruth> {
     pb::TaskInput input;
     input.set_kind(kind);
+    input.mutable_spec()->set_index(manifest.index());
+    input.mutable_spec()->set_model_tag(manifest.model_tag());
     input.mutable_spec()->set_metric(manifest.metric());
     *input.mutable_spec()->mutable_denylist() = denylist;
     ASSIGN_OR_RETURN(*input.mutable_answers(),

@@ -11,6 +11,7 @@
 #include "catalog/denylist.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
+#include "writelog/log_writer.h"
 
 namespace flashvec {
 namespace {
@@ -63,6 +64,36 @@ class AnswerScoringTest : public BuildFixture {
   pb::VersionManifest manifest_;
   pb::AnswerSample sample_;
 };
+
+TEST_F(AnswerScoringTest, ScoresEachAnswerAgainstTheRowsOfItsRevision) {
+  const StoredLog log(*store_, manifest_.index());
+  ASSERT_TRUE(log.CreateLog().ok());
+  LogWriter writer(log, /*term=*/1);
+  uint64_t call_count = 0;
+  const auto write_row = [&](uint64_t id, const std::vector<float>& vector) {
+    pb::AppendRequest call;
+    call.set_id_hash(++call_count);
+    pb::WriteRecord& record = *call.mutable_record();
+    record.set_kind(vector.empty() ? pb::WRITE_KIND_DELETE : pb::WRITE_KIND_UPSERT);
+    record.set_model_tag(manifest_.model_tag());
+    record.add_ids(id);
+    record.set_dimension(vector.size());
+    record.mutable_vectors()->Assign(vector.begin(), vector.end());
+    EXPECT_TRUE(writer.AppendCalls({&call, 1}).front().ok());
+  };
+  write_row(5000, {0.5, 0});
+  write_row(0, {});
+  write_row(5000, {700, 0});
+  write_row(900, {0.25, 0});
+  const std::vector<Ids> nearest_ids = {{0, 1}, {0, 5000}, {5000, 1}, {1, 2}, {900, 1}};
+  for (const size_t delay : {0, 1}) {
+    for (size_t revision = delay; revision < nearest_ids.size(); ++revision) {
+      AddAnswer(2, nearest_ids[revision - delay]);
+      sample_.mutable_answers()->rbegin()->set_revision(revision);
+    }
+  }
+  EXPECT_THAT(ScoreSample().value(), ElementsAre(1, 1, 1, 1, 1, 0.5, 0.5, 0.5, 0.5));
+}
 
 TEST_F(AnswerScoringTest, ScoresEachAnswerAtItsOwnKWithoutTheInputFiles) {
   std::filesystem::remove(spec_.inputs(0));

@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "build/audit/row_history.h"
 #include "build/stages/attributes.h"
 #include "build/stages/snapshot.h"
 #include "catalog/denylist.h"
@@ -19,12 +20,15 @@
 #include "storage/objects/object_ref.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
+#include "writelog/log_reader.h"
 
 namespace flashvec {
 namespace {
 
 // The threads mostly wait for the store.
 constexpr size_t kReadThreadCount = 16;
+// Written rows are searched in batches of this size, however small their calls were.
+constexpr size_t kWrittenRowBatchSize = 8192;
 
 // Keeps the k nearest neighbors of each answer's query, with ties, in memory proportional to them.
 class NeighborCollector {
@@ -92,13 +96,63 @@ absl::Status ParseNeighbors(std::string_view records, size_t answer_count,
   return absl::OkStatus();
 }
 
-absl::Status ReadRows(const TaskContext& context,
-                      absl::FunctionRef<void(const InputBatch&)> consume) {
+absl::Status ReadWrittenRows(const TaskContext& context, const pb::AnswerSample& sample,
+                             const RowHistory& history,
+                             absl::FunctionRef<void(const RowStates&)> consume) {
+  const pb::BuildSpec& spec = context.spec();
+  pb::VersionManifest manifest;
+  manifest.set_model_tag(spec.model_tag());
+  manifest.set_metric(spec.metric());
+  manifest.set_dimension(sample.answers(0).query_size());
+  *manifest.mutable_codec()->mutable_attributes() = sample.attributes();
+  const WriteSchema schema = GetWriteSchema(manifest);
+  RowStates rows{Matrix(0, schema.dimension)};
+  const auto add_record = [&](const pb::WriteRecord& record) -> absl::Status {
+    ProjectedWrite write = ProjectRecord(record, schema);
+    if (write.kind != pb::WRITE_KIND_UPSERT) return context.CheckCancelled();
+    std::string_view tuples = write.tuples;
+    for (size_t row = 0; row < write.ids.size(); ++row) {
+      const auto vector =
+          std::span(write.vectors).subspan(row * schema.dimension, schema.dimension);
+      RETURN_IF_ERROR(CanonicalizeVector(schema.metric, vector));
+      ASSIGN_OR_RETURN(const auto tuple, ConsumeAttributeTuple(write.columns.size(), tuples));
+      history.AppendStates({.id = write.ids[row],
+                            .first_revision = write.revision,
+                            .attribute_tuple = std::string(tuple)},
+                           vector, rows);
+    }
+    if (rows.states.size() >= kWrittenRowBatchSize) {
+      consume(std::exchange(rows, {Matrix(0, schema.dimension)}));
+    }
+    return context.CheckCancelled();
+  };
+  RETURN_IF_ERROR(ReadLogRecords(context.store(), spec.index(), spec.input_revision(),
+                                 spec.base_revision(), add_record));
+  consume(rows);
+  return absl::OkStatus();
+}
+
+// `consume_unchanged` must skip the rows with changes in `history`, which `consume_changed` gets.
+absl::Status ReadRows(const TaskContext& context, const pb::AnswerSample& sample,
+                      const RowHistory& history,
+                      absl::FunctionRef<void(const InputBatch&)> consume_unchanged,
+                      absl::FunctionRef<void(const RowStates&)> consume_changed) {
+  if (!context.input().has_snapshot())
+    return ReadWrittenRows(context, sample, history, consume_changed);
+  const auto add_batch = [&](const InputBatch& batch) {
+    consume_unchanged(batch);
+    RowStates rows{Matrix(0, batch.canonical_vectors.dimension())};
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      if (!history.HasChanges(batch.ids[row])) continue;
+      RowState state = {.id = batch.ids[row]};
+      if (!batch.attribute_tuples.empty()) state.attribute_tuple = batch.attribute_tuples[row];
+      history.AppendStates(std::move(state), batch.canonical_vectors.row(row), rows);
+    }
+    consume_changed(rows);
+    return context.CheckCancelled();
+  };
   return ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
-                      [&](const InputBatch& batch) {
-                        consume(batch);
-                        return context.CheckCancelled();
-                      });
+                      add_batch);
 }
 
 // The sampled answers that have one filter.
@@ -126,19 +180,41 @@ absl::StatusOr<std::map<std::string, AnswerGroup>> GroupAnswers(const pb::Answer
   return groups;
 }
 
-// Collects for each answer of `group` the `rows` that are within its bound and not excluded.
-void SearchRows(Metric metric, const VectorBatch& rows, const pb::AnswerSample& sample,
-                const AnswerGroup& group, NeighborCollector& collector) {
+// Collects for each answer of `group` the `rows` that are within its bound and not excluded. With
+// `states`, the ids of `rows` are indices into it.
+void SearchRows(Metric metric, const VectorBatch& rows, std::span<const RowState> states,
+                const pb::AnswerSample& sample, const AnswerGroup& group,
+                NeighborCollector& collector) {
   if (rows.ids.empty()) return;
   const GroundTruth candidates = BoundedSearch(metric, rows.vectors, rows.ids)
                                      .Search(group.queries, group.bounds, rows.ids.size());
   for (size_t i = 0; i < candidates.size(); ++i) {
-    const int answer = group.answer_indices[i];
-    for (const ExactNeighbor& neighbor : candidates[i]) {
-      if (std::ranges::binary_search(sample.answers(answer).exclude_ids(), neighbor.id)) continue;
-      collector.AddNeighbor(answer, neighbor);
+    const pb::SampledAnswer& answer = sample.answers(group.answer_indices[i]);
+    for (ExactNeighbor neighbor : candidates[i]) {
+      if (!states.empty()) {
+        if (!states[neighbor.id].IsLiveAt(answer.revision())) continue;
+        neighbor.id = states[neighbor.id].id;
+      }
+      if (std::ranges::binary_search(answer.exclude_ids(), neighbor.id)) continue;
+      collector.AddNeighbor(group.answer_indices[i], neighbor);
     }
   }
+}
+
+// The ids of the result are indices into `rows.states`.
+VectorBatch SelectEligibleStates(const RowStates& rows, const CodeFilter& filter,
+                                 const Denylist& denylist) {
+  VectorBatch eligible_rows{Matrix(0, rows.vectors.dimension())};
+  for (size_t row = 0; row < rows.states.size(); ++row) {
+    const RowState& state = rows.states[row];
+    if (denylist.Contains(state.id) ||
+        !filter.MatchesWrittenRow(state.id, state.attribute_tuple, state.first_revision)) {
+      continue;
+    }
+    eligible_rows.vectors.AppendRow(rows.vectors.row(row));
+    eligible_rows.ids.push_back(row);
+  }
+  return eligible_rows;
 }
 
 }  // namespace
@@ -151,18 +227,29 @@ absl::Status RunMeasureAnswersTask(TaskContext& context) {
     for (const uint64_t id : sample.answers(answer).ids()) answers_by_id[id].push_back(answer);
   }
   NeighborCollector collector(sample);
-  RETURN_IF_ERROR(ReadRows(context, [&](const InputBatch& batch) {
-    for (size_t row = 0; row < batch.ids.size(); ++row) {
-      const auto entry = answers_by_id.find(batch.ids[row]);
-      if (entry == answers_by_id.end()) continue;
-      for (const int answer : entry->second) {
-        const double distance =
-            ComputeExactDistance(context.spec().metric(), sample.answers(answer).query(),
-                                 batch.canonical_vectors.row(row));
-        collector.AddNeighbor(answer, {distance, batch.ids[row]});
-      }
+  const auto measure_row = [&](const RowState& state, std::span<const float> vector) {
+    const auto entry = answers_by_id.find(state.id);
+    if (entry == answers_by_id.end()) return;
+    for (const int answer : entry->second) {
+      if (!state.IsLiveAt(sample.answers(answer).revision())) continue;
+      const double distance =
+          ComputeExactDistance(context.spec().metric(), sample.answers(answer).query(), vector);
+      collector.AddNeighbor(answer, {distance, state.id});
     }
-  }));
+  };
+  const RowHistory history(sample);
+  const auto measure_unchanged = [&](const InputBatch& batch) {
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      if (history.HasChanges(batch.ids[row])) continue;
+      measure_row({.id = batch.ids[row]}, batch.canonical_vectors.row(row));
+    }
+  };
+  const auto measure_changed = [&](const RowStates& rows) {
+    for (size_t row = 0; row < rows.states.size(); ++row) {
+      measure_row(rows.states[row], rows.vectors.row(row));
+    }
+  };
+  RETURN_IF_ERROR(ReadRows(context, sample, history, measure_unchanged, measure_changed));
   return WriteNeighbors(std::move(collector).Finish(), context);
 }
 
@@ -171,16 +258,27 @@ absl::Status RunSearchExactlyTask(TaskContext& context) {
   RETURN_IF_ERROR(ReadMessage(context.store(), context.input().answers(), sample));
   ASSIGN_OR_RETURN(const Denylist denylist,
                    Denylist::Read(context.store(), context.spec().denylist()));
-  const auto is_denied = [&denylist](uint64_t id) { return denylist.Contains(id); };
+  const RowHistory history(sample);
+  const auto is_skipped = [&](uint64_t id) {
+    return denylist.Contains(id) || history.HasChanges(id);
+  };
   ASSIGN_OR_RETURN(const auto groups, GroupAnswers(sample));
   NeighborCollector collector(sample);
-  RETURN_IF_ERROR(ReadRows(context, [&](const InputBatch& batch) {
+  const Metric metric = context.spec().metric();
+  const auto search_unchanged = [&](const InputBatch& batch) {
     const std::vector<uint64_t> codes = EncodeAttributes(sample.attributes(), batch);
     for (const auto& [key, group] : groups) {
-      SearchRows(context.spec().metric(), SelectEligibleRows(batch, codes, group.filter, is_denied),
+      SearchRows(metric, SelectEligibleRows(batch, codes, group.filter, is_skipped), /*states=*/{},
                  sample, group, collector);
     }
-  }));
+  };
+  const auto search_changed = [&](const RowStates& rows) {
+    for (const auto& [key, group] : groups) {
+      SearchRows(metric, SelectEligibleStates(rows, group.filter, denylist), rows.states, sample,
+                 group, collector);
+    }
+  };
+  RETURN_IF_ERROR(ReadRows(context, sample, history, search_unchanged, search_changed));
   return WriteNeighbors(std::move(collector).Finish(), context);
 }
 

@@ -1,5 +1,6 @@
-// The workers' side of answer_scoring.h. Each task reads a part of a version's rows, and writes
-// some of them as neighbors of each query in `TaskInput.answers`.
+// The workers' side of answer_scoring.h. Each task reads a part of a version's rows or, without a
+// snapshot, the upserts between the two revisions of its spec. For each of `TaskInput.answers`, it
+// writes some of the rows that were live at the answer's revision as neighbors.
 #pragma once
 
 #include <span>

@@ -213,6 +213,9 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
         request.mutable_input_options()->set_selective_attribute(name);
       },
       "One of --attribute-columns, whose values also get lists of their own, or \"\"");
+  AddField(command, "--as-of-revision", request, &v1::StartBuildRequest::set_as_of_revision,
+           "The input has every write up to this revision (default: replay all writes)")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--model-tag", *request.mutable_model_tag(), "Names the embedding model");
 }
 
@@ -368,10 +371,12 @@ void AddBuildCommands(CommandLine& command_line) {
   AddShardOptions(reshard, reshard_arguments.request);
 
   auto [rebuild, rebuild_arguments] = command_line.AddCommand(
-      "rebuild", "Build the served vectors again, with codes for the present queries",
-      RunRecalibrate);
+      "rebuild", "Build the served rows again, with all writes so far", RunRecalibrate);
   rebuild_arguments.request.set_rebuild(true);
   AddRecalibrationOptions(rebuild, rebuild_arguments);
+  rebuild.add_flag_callback(
+      "--retrain", [&request = rebuild_arguments.request] { request.set_retrain(true); },
+      "Train the lists for the present queries, instead of only merging writes into them");
 
   auto [attach, attach_arguments] =
       command_line.AddCommand("attach", "Follow a build until it ends", RunAttach);

@@ -39,20 +39,50 @@ std::string FormatPrecision(const v1::RecallSummary& recall) {
       kSubject, recall.max_bits_per_dimension());
 }
 
+void AddWriteNotes(const v1::IndexInfo& index, const v1::VersionInfo& version,
+                   std::vector<std::string>& notes) {
+  if (version.compacted_version() != 0) {
+    notes.push_back(StrCat("compaction of build ", version.summary().input_version()));
+  }
+  if (version.summary().base_revision() < index.trimmed_revision()) {
+    notes.emplace_back("lacks writes that the log no longer has");
+  }
+  const v1::VersionWriteInfo& writes = version.writes();
+  if (writes.changed_row_count() != 0) {
+    notes.push_back(StrCat(writes.changed_row_count(), " changed rows in ",
+                           FormatBytes(writes.memory_bytes())));
+  }
+  if (writes.lag_seconds() >= 1) {
+    notes.push_back(StrFormat("a node is %.0f s behind the writes", writes.lag_seconds()));
+  }
+  if (writes.compaction_version() != 0) {
+    notes.push_back(StrCat("compacting into version ", writes.compaction_version()));
+  }
+  if (!writes.compaction_error().empty()) {
+    notes.push_back("the last compaction failed: " + writes.compaction_error());
+  }
+}
+
+std::string FormatWriteMemory(const v1::WriteMemoryInfo& memory) {
+  if (memory.budget_bytes() == 0) return "-";
+  return StrCat(100 * memory.used_bytes() / memory.budget_bytes(), "%");
+}
+
 }  // namespace
 
 std::string FormatNodes(const v1::ClusterStatus& status) {
-  Rows rows = {{"NODE", "PID", "STATE", "GRPC", "SHARDS", "USED", "CAPACITY", "ERRORS"}};
+  Rows rows = {
+      {"NODE", "PID", "STATE", "GRPC", "SHARDS", "USED", "CAPACITY", "WRITE RAM", "ERRORS"}};
   for (const v1::NodeInfo& node : status.nodes()) {
     std::vector<std::string> errors(node.errors().begin(), node.errors().end());
     for (const uint32_t drive : node.failed_drives()) {
       errors.push_back(StrCat("drive ", drive, " failed"));
     }
-    rows.push_back({node.id(), StrCat(node.pid()), GetEnumName(node.state()),
-                    node.addresses().grpc(),
-                    StrCat(node.ready_shard_count(), "/", node.assigned_shard_count()),
-                    FormatBytes(node.drive_assigned_bytes()),
-                    FormatBytes(node.drive_capacity_bytes()), absl::StrJoin(errors, "; ")});
+    rows.push_back(
+        {node.id(), StrCat(node.pid()), GetEnumName(node.state()), node.addresses().grpc(),
+         StrCat(node.ready_shard_count(), "/", node.assigned_shard_count()),
+         FormatBytes(node.drive_assigned_bytes()), FormatBytes(node.drive_capacity_bytes()),
+         FormatWriteMemory(node.write_memory()), absl::StrJoin(errors, "; ")});
   }
   return FormatTable(rows);
 }
@@ -84,6 +114,7 @@ std::string FormatIndex(const v1::IndexInfo& index) {
     if (index.default_version() == version.version() && !summary.model_tag().empty()) {
       notes.emplace_back("default tag");
     }
+    AddWriteNotes(index, version, notes);
     if (summary.recall().is_verified_on_base_vectors_only()) {
       notes.emplace_back("recall verified on base vectors only");
     }
@@ -94,7 +125,8 @@ std::string FormatIndex(const v1::IndexInfo& index) {
                     FormatTime(summary.creation_unix_seconds()), summary.input(),
                     absl::StrJoin(notes, "; ")});
   }
-  return StrFormat("Index %s: epoch %d, %d denied ids%s\n%s", index.name(), index.epoch(),
+  return StrFormat("Index %s: epoch %d, %s%d denied ids%s\n%s", index.name(), index.epoch(),
+                   index.revision() == 0 ? "" : StrCat("revision ", index.revision(), ", "),
                    index.denied_id_count(),
                    index.is_publication_held() ? ", publication held until `flashvec release`" : "",
                    FormatTable(rows));
@@ -120,11 +152,13 @@ std::string FormatBuilds(const v1::ListBuildsResponse& builds) {
   Rows rows = {{"INDEX", "VERSION", "STATE", "PROGRESS", "STARTED (UTC)", "ELAPSED", "CPU", "INPUT",
                 "ERROR"}};
   for (const v1::BuildInfo& build : builds.builds()) {
-    rows.push_back({build.index(), StrCat(build.version()), GetEnumName(build.state()),
-                    StrFormat("%.0f%%", 100 * build.progress()),
-                    FormatTime(build.start_unix_seconds()),
-                    StrFormat("%.0f s", build.elapsed_seconds()),
-                    StrFormat("%.0f s", build.cpu_seconds()), build.input(), build.error()});
+    rows.push_back(
+        {build.index(), StrCat(build.version()), GetEnumName(build.state()),
+         StrFormat("%.0f%%", 100 * build.progress()), FormatTime(build.start_unix_seconds()),
+         StrFormat("%.0f s", build.elapsed_seconds()), StrFormat("%.0f s", build.cpu_seconds()),
+         build.compacted_version() == 0 ? build.input()
+                                        : StrCat("compaction of ", build.compacted_version()),
+         build.error()});
   }
   return FormatTable(rows);
 }

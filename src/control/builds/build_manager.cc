@@ -11,6 +11,7 @@
 #include "catalog/denylist.h"
 #include "catalog/records.h"
 #include "catalog/version_schema.h"
+#include "control/builds/build_revisions.h"
 #include "control/builds/build_spec.h"
 #include "control/builds/omitted_options.h"
 #include "control/builds/repeated_request.h"
@@ -105,9 +106,10 @@ void SelectComparedVersion(const v1::StartBuildRequest& request, const pb::Index
 
 absl::StatusOr<std::shared_ptr<BuildManager>> BuildManager::Start(
     const BuildControlOptions& options, EtcdClient& etcd, const LeaderFence& fence,
-    ObjectStore& store, std::shared_ptr<FleetManager> fleet, std::shared_ptr<LiveTraffic> traffic) {
-  std::shared_ptr<BuildManager> manager(
-      new BuildManager(options, etcd, fence, store, std::move(fleet), std::move(traffic)));
+    ObjectStore& store, std::shared_ptr<FleetManager> fleet, std::shared_ptr<LiveTraffic> traffic,
+    std::shared_ptr<WriteLogs> logs) {
+  std::shared_ptr<BuildManager> manager(new BuildManager(
+      options, etcd, fence, store, std::move(fleet), std::move(traffic), std::move(logs)));
   ASSIGN_OR_RETURN(std::vector<StoredBuild> builds, manager->catalog_.ListBuilds());
   // Two builds that were started together may have been written in the other order.
   std::ranges::stable_sort(builds, {},
@@ -122,9 +124,10 @@ absl::StatusOr<std::shared_ptr<BuildManager>> BuildManager::Start(
 BuildManager::BuildManager(const BuildControlOptions& options, EtcdClient& etcd,
                            const LeaderFence& fence, ObjectStore& store,
                            std::shared_ptr<FleetManager> fleet,
-                           std::shared_ptr<LiveTraffic> traffic)
+                           std::shared_ptr<LiveTraffic> traffic, std::shared_ptr<WriteLogs> logs)
     : fleet_(std::move(fleet)),
       traffic_(std::move(traffic)),
+      logs_(std::move(logs)),
       catalog_(etcd, fence),
       dispatcher_(options),
       garbage_collector_(options.garbage_collection_interval, catalog_, store, *fleet_),
@@ -165,10 +168,78 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
     return GetBuild(get_request);
   }
   ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet_->ReadIndexRecord(request.index()));
-  ASSIGN_OR_RETURN(const RunnerPointer runner,
-                   CreateBuild(request, index, live_queries, correction));
+  pb::BuildRecord record;
+  if (correction) *record.mutable_correction() = *correction;
+  ASSIGN_OR_RETURN(const RunnerPointer runner, CreateBuild(request, index, live_queries, record));
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
+}
+
+absl::StatusOr<v1::BuildInfo> BuildManager::StartCompaction(const pb::IndexRecord& index,
+                                                            uint64_t version) {
+  v1::StartBuildRequest request;
+  request.set_index(index.name());
+  request.set_model_tag(index.versions().at(version).summary().model_tag());
+  request.set_rebuild(true);
+  ASSIGN_OR_RETURN(auto live_queries, traffic_->FetchQueries(index.name(), request.model_tag()));
+  std::unique_lock lock(start_mutex_);
+  ASSIGN_OR_RETURN(const pb::IndexRecord current_index, fleet_->ReadIndexRecord(index.name()));
+  if (std::ranges::count(ListLoadedVersions(current_index), version) == 0) {
+    return absl::NotFoundError(absl::StrFormat("version %d is not loaded", version));
+  }
+  // Another version may be in another embedding space than the live queries.
+  if (FindCurrentVersion(index, request.model_tag()) != version ||
+      FindCurrentVersion(current_index, request.model_tag()) != version) {
+    live_queries.Clear();
+  }
+  const std::string& manifest_key = index.versions().at(version).summary().manifest_key();
+  for (const pb::BuildRecord& build : ListUnfinishedBuilds(index.name())) {
+    // A rebuild can wait hours for an earlier build, which then makes it obsolete.
+    if (build.info().version() == version || (build.base_manifest().key() == manifest_key &&
+                                              build.info().state() != v1::BUILD_STATE_WAITING)) {
+      return absl::AbortedError(absl::StrFormat("build %d is unfinished", build.info().version()));
+    }
+  }
+  pb::BuildRecord record;
+  record.set_compacted_version(version);
+  ASSIGN_OR_RETURN(const RunnerPointer runner,
+                   CreateBuild(request, current_index, live_queries, record));
+  lock.unlock();
+  return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
+}
+
+std::vector<pb::BuildRecord> BuildManager::ListUnfinishedBuilds(const std::string& index) {
+  const std::lock_guard lock(runners_mutex_);
+  std::vector<pb::BuildRecord> records;
+  for (const RunnerPointer& runner : runners_) {
+    if (runner->initial_record().info().index() != index) continue;
+    pb::BuildRecord record = runner->initial_record();
+    if (const auto info = runner->build().WaitUntilSaved({})) *record.mutable_info() = *info;
+    if (!IsFinal(record.info().state())) records.push_back(std::move(record));
+  }
+  return records;
+}
+
+void BuildManager::CancelCompactions(const std::string& index, uint64_t version) {
+  const RunnerPointer runner = FindRunner([&](const pb::BuildRecord& record) {
+    return record.info().index() == index && record.compacted_version() == version;
+  });
+  if (runner != nullptr) runner->RequestCancellation();
+}
+
+absl::Status BuildManager::TrimWriteLog(const pb::IndexRecord& index) {
+  if (IsDropped(index)) return logs_->DiscardWritesIfDropped(index.name());
+  ASSIGN_OR_RETURN(const LogRange log, logs_->GetRange(index.name()));
+  LogUsage usage = {.head_revision = log.head_revision, .unix_seconds = std::time(nullptr)};
+  // A later build finds the new trimmed revision in the index record.
+  std::unique_lock lock(start_mutex_);
+  for (const pb::BuildRecord& build : ListUnfinishedBuilds(index.name())) {
+    usage.min_build_revision = std::min(usage.min_build_revision, build.input_revision());
+  }
+  ASSIGN_OR_RETURN(const uint64_t revision,
+                   fleet_->ReleaseWrites(index.name(), index.last_dropped_version(), usage));
+  lock.unlock();
+  return revision > log.start_revision ? logs_->TrimLog(index.name(), revision) : absl::OkStatus();
 }
 
 absl::StatusOr<uint64_t> BuildManager::FindEarlierBuild(const v1::StartBuildRequest& request) {
@@ -184,17 +255,16 @@ absl::StatusOr<uint64_t> BuildManager::FindEarlierBuild(const v1::StartBuildRequ
 
 absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
     v1::StartBuildRequest request, const pb::IndexRecord& index,
-    const pb::LiveQueries& live_queries, const std::optional<pb::DriftCorrection>& correction) {
-  pb::BuildRecord record;
+    const pb::LiveQueries& live_queries, pb::BuildRecord record) {
   record.set_request_id(request.request_id());
   record.set_request_hash(HashRequest(request));
-  if (!correction) request.set_model_tag(ResolveModelTag(index, request.model_tag()));
+  if (!record.has_correction()) request.set_model_tag(ResolveModelTag(index, request.model_tag()));
   record.set_release(GetRelease());
-  if (correction) *record.mutable_correction() = *correction;
   record.set_should_publish(!request.no_publish());
   v1::BuildInfo& info = *record.mutable_info();
   info.set_index(request.index());
   info.set_model_tag(request.model_tag());
+  info.set_compacted_version(record.compacted_version());
   info.set_state(v1::BUILD_STATE_RUNNING);
   info.set_start_unix_seconds(std::time(nullptr));
   const uint64_t replaced_version = FindReplacedVersion(index, request.model_tag());
@@ -213,6 +283,12 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
       record.set_inherited_column_options(FormatInheritedColumns(sent_request, request));
     }
   }
+  RETURN_IF_ERROR(logs_->DiscardWritesIfDropped(request.index()));
+  LogRange log = {index.min_revision(), index.min_revision()};
+  if (index.has_writes()) {
+    ASSIGN_OR_RETURN(log, logs_->GetRange(request.index()));
+  }
+  RETURN_IF_ERROR(ChooseRevisions(request, index, log, record));
   ASSIGN_OR_RETURN(const ShardSizes sizes,
                    fleet_->ChooseShardSizes(request.index(), request.model_tag()));
   record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : sizes.shard_count);
@@ -232,10 +308,9 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
     RETURN_IF_ERROR(
         CheckSchemaCompatibility(replaced_version, replaced_schema, DescribeRequestedSchema(spec)));
   }
-  ASSIGN_OR_RETURN(
-      const uint64_t version,
-      fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry,
-                             std::max(record.base_version(), record.rebuilt_version())));
+  ASSIGN_OR_RETURN(const uint64_t version,
+                   fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry,
+                                          index.last_dropped_version()));
   SetVersion(version, log_entry.object_prefix_id(), record);
   if (CountLiveQueries(live_queries) > 0) {
     ASSIGN_OR_RETURN(*record.mutable_live_queries(),
@@ -245,13 +320,18 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   ASSIGN_OR_RETURN(const DenylistRevision denylist, fleet_->GetDenylist(request.index()));
   ASSIGN_OR_RETURN(*record.mutable_denylist(),
                    CopyDenylist(context_.store, denylist.ref, record.object_prefix()));
+  if (record.has_base_manifest() && record.compacted_version() == 0 && record.should_publish()) {
+    CancelCompactions(request.index(), replaced_version);
+  }
   return AddRunner({std::move(record)}, std::move(request));
 }
 
 absl::Status BuildManager::SelectBaseVersion(const pb::IndexRecord& index,
                                              v1::StartBuildRequest& request,
                                              pb::BuildRecord& record) {
-  const uint64_t served_version = FindCurrentVersion(index, request.model_tag());
+  const uint64_t served_version = record.compacted_version() != 0
+                                      ? record.compacted_version()
+                                      : FindCurrentVersion(index, request.model_tag());
   if (served_version == 0) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "index %s serves no version with model_tag '%s'", request.index(), request.model_tag()));
@@ -264,6 +344,7 @@ absl::Status BuildManager::SelectBaseVersion(const pb::IndexRecord& index,
   if (!record.has_correction()) RETURN_IF_ERROR(CheckInheritedSettings(base, request));
   InheritSettings(base, request);
   *record.mutable_base_manifest() = base_ref;
+  record.set_input_revision(base.base_revision());
   if (request.recalibrate()) {
     record.set_base_version(base.version());
     return absl::OkStatus();
@@ -314,7 +395,10 @@ absl::StatusOr<pb::BuildRecord> BuildManager::FindRecord(const std::string& inde
   RETURN_IF_ERROR(ValidateName("index", index));
   ASSIGN_OR_RETURN(std::vector<StoredBuild> builds, catalog_.ListBuilds(index));
   for (StoredBuild& build : std::views::reverse(builds)) {
-    if (version == 0 || build.record.info().version() == version) return std::move(build.record);
+    const v1::BuildInfo& info = build.record.info();
+    if (version == 0 ? info.compacted_version() == 0 : info.version() == version) {
+      return std::move(build.record);
+    }
   }
   return absl::NotFoundError(version == 0
                                  ? absl::StrFormat("index %s has no build", index)

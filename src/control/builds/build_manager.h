@@ -14,6 +14,7 @@
 #include "control/builds/build_runner.h"
 #include "control/builds/garbage_collector.h"
 #include "control/builds/live_traffic.h"
+#include "control/writes/write_logs.h"
 
 namespace flashvec {
 
@@ -22,12 +23,10 @@ namespace flashvec {
 class BuildManager {
  public:
   // Resumes every unfinished build. `etcd` and `store` must outlive the result.
-  static absl::StatusOr<std::shared_ptr<BuildManager>> Start(const BuildControlOptions& options,
-                                                             EtcdClient& etcd,
-                                                             const LeaderFence& fence,
-                                                             ObjectStore& store,
-                                                             std::shared_ptr<FleetManager> fleet,
-                                                             std::shared_ptr<LiveTraffic> traffic);
+  static absl::StatusOr<std::shared_ptr<BuildManager>> Start(
+      const BuildControlOptions& options, EtcdClient& etcd, const LeaderFence& fence,
+      ObjectStore& store, std::shared_ptr<FleetManager> fleet, std::shared_ptr<LiveTraffic> traffic,
+      std::shared_ptr<WriteLogs> logs);
 
   // Ends all background work and leaves the builds to the next leader. It must be called before
   // destruction.
@@ -40,6 +39,16 @@ class BuildManager {
   absl::StatusOr<v1::BuildInfo> StartBuildWithQueries(
       const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries,
       const std::optional<pb::DriftCorrection>& correction);
+
+  // Starts a rebuild of the loaded `version` that then takes over its role. ABORTED if an
+  // unfinished build produces or replaces `version`, and NOT_FOUND if it is no longer loaded.
+  absl::StatusOr<v1::BuildInfo> StartCompaction(const pb::IndexRecord& index, uint64_t version);
+
+  // The records of the unfinished builds of `index` as of their start, with their present states.
+  std::vector<pb::BuildRecord> ListUnfinishedBuilds(const std::string& index);
+
+  // Deletes the writes that no version and no unfinished or future build needs.
+  absl::Status TrimWriteLog(const pb::IndexRecord& index);
 
   // The methods of BuildService; see proto/flashvec/v1/build_service.proto.
   absl::StatusOr<v1::BuildInfo> StartBuild(const v1::StartBuildRequest& request);
@@ -54,16 +63,19 @@ class BuildManager {
 
   BuildManager(const BuildControlOptions& options, EtcdClient& etcd, const LeaderFence& fence,
                ObjectStore& store, std::shared_ptr<FleetManager> fleet,
-               std::shared_ptr<LiveTraffic> traffic);
+               std::shared_ptr<LiveTraffic> traffic, std::shared_ptr<WriteLogs> logs);
 
   // See FindBuildOfRequest.
   absl::StatusOr<uint64_t> FindEarlierBuild(const v1::StartBuildRequest& request);
   // GetBuild for a build without a record in etcd; see DescribeLostBuild.
   absl::StatusOr<std::optional<v1::BuildInfo>> FindLostBuild(const v1::GetBuildRequest& request);
+  // `record` has only its `correction` or `compacted_version`, if any.
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
                                             const pb::IndexRecord& index,
                                             const pb::LiveQueries& live_queries,
-                                            const std::optional<pb::DriftCorrection>& correction);
+                                            pb::BuildRecord record);
+  // They would make the publication of a recalibration or rebuild of `version` fail.
+  void CancelCompactions(const std::string& index, uint64_t version);
   absl::Status SelectBaseVersion(const pb::IndexRecord& index, v1::StartBuildRequest& request,
                                  pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
@@ -76,6 +88,7 @@ class BuildManager {
 
   const std::shared_ptr<FleetManager> fleet_;
   const std::shared_ptr<LiveTraffic> traffic_;
+  const std::shared_ptr<WriteLogs> logs_;
   const BuildCatalog catalog_;
   TaskDispatcher dispatcher_;
   GarbageCollector garbage_collector_;

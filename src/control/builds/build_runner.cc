@@ -113,10 +113,12 @@ absl::Status BuildRunner::AdvanceToFinalState() {
   if (is_waiting) RETURN_IF_ERROR(SaveState(v1::BUILD_STATE_PUBLISHING));
   const TimePoint start_time = Clock::now();
   RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&] {
-    return context_.fleet.RegisterVersion(manifest, build_.record().manifest(),
-                                          {.recalibrated_version = initial_record_.base_version(),
-                                           .rebuilt_version = initial_record_.rebuilt_version(),
-                                           .rebuilt_shard_id = initial_record_.rebuilt_shard_id()});
+    return context_.fleet.RegisterVersion(
+        manifest, build_.record().manifest(),
+        {.recalibrated_version = initial_record_.base_version(),
+         .rebuilt_version = initial_record_.rebuilt_version(),
+         .rebuilt_shard_id = initial_record_.rebuilt_shard_id(),
+         .compacted_version = initial_record_.compacted_version()});
   }));
   return PublishVersion(start_time);
 }

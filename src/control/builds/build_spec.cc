@@ -79,6 +79,10 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_requires_served_schema(record.requires_served_schema());
   spec.set_prefers_signed_ids(record.prefers_signed_ids());
   spec.set_base_revision(record.base_revision());
+  spec.set_input_revision(record.input_revision());
+  spec.set_is_compaction(spec.has_rebuilt_manifest() &&
+                         record.base_revision() > record.input_revision() && !request.retrain() &&
+                         request.queries_file().empty() && !record.has_correction());
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();
   if (record.has_correction()) *spec.mutable_correction() = record.correction();
 

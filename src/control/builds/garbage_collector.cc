@@ -154,11 +154,13 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
   if (absl::IsUnavailable(status)) return status;
 
   status.Update(AdoptUnrecordedPrefixes(builds));
-  std::map<std::string, size_t> later_build_counts;
+  // Frequent compactions must not displace the records of other builds.
+  std::map<std::pair<std::string, bool>, size_t> later_build_counts;
   for (const auto& [record, revision] : std::views::reverse(builds)) {
     if (stop_token.stop_requested()) break;
     const v1::BuildInfo& info = record.info();
-    const bool has_expired = HasRecordExpired(info, later_build_counts[info.index()]++);
+    const bool has_expired =
+        HasRecordExpired(info, later_build_counts[{info.index(), info.compacted_version() != 0}]++);
     if (info.state() != v1::BUILD_STATE_RUNNING) {
       status.Update(ScanBuild(record.object_prefix(), has_expired, stop_token));
     }

@@ -11,6 +11,7 @@
 #include "catalog/records.h"
 #include "control/builds/sample_merging.h"
 #include "flashvec/internal/audit_service.grpc.pb.h"
+#include "flashvec/v1/node_service.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
@@ -34,17 +35,16 @@ size_t GetNodeSampleSize(size_t cluster_sample_size, size_t node_count) {
 }
 
 // Returns one response for each channel, which is empty if the call failed.
-template <typename Request, typename Response>
+template <typename Stub, typename Request, typename Response>
 std::vector<Response> CallNodes(std::span<const std::shared_ptr<grpc::Channel>> channels,
-                                grpc::Status (pb::AuditService::Stub::*method)(grpc::ClientContext*,
-                                                                               const Request&,
-                                                                               Response*),
+                                grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
+                                                             Response*),
                                 const Request& request) {
   std::vector<Response> responses(channels.size());
   RunInParallel(channels.size(), kMaxConcurrentCalls, [&](size_t i) {
     grpc::ClientContext context;
     SetCallTimeout(context, kCallTimeout);
-    pb::AuditService::Stub stub(channels[i]);
+    Stub stub(channels[i]);
     const grpc::Status status = (stub.*method)(&context, request, &responses[i]);
     if (status.ok()) return;
     spdlog::debug("a node did not report its traffic: {}", status.error_message());
@@ -121,6 +121,13 @@ std::set<StreamKey> LiveTraffic::ReportAudits(const v1::ClusterStatus& cluster,
     }
   }
   return streams;
+}
+
+std::vector<v1::NodeStats> LiveTraffic::FetchNodeStats(const v1::ClusterStatus& cluster) {
+  auto nodes = CallNodes(GetChannels(cluster), &v1::NodeService::Stub::GetNodeStats,
+                         v1::GetNodeStatsRequest());
+  std::erase_if(nodes, [](const v1::NodeStats& node) { return node.node_id().empty(); });
+  return nodes;
 }
 
 pb::AnswerSample LiveTraffic::TakeAnswers(const v1::ClusterStatus& cluster,

@@ -40,6 +40,8 @@ class LiveTraffic {
   std::set<StreamKey> ReportAudits(const v1::ClusterStatus& cluster,
                                    const pb::ReportAuditsRequest& request);
 
+  std::vector<v1::NodeStats> FetchNodeStats(const v1::ClusterStatus& cluster);
+
   // AuditService.TakeAnswers for the cluster as a whole.
   pb::AnswerSample TakeAnswers(const v1::ClusterStatus& cluster, pb::TakeAnswersRequest request);
 

@@ -93,6 +93,8 @@ void VersionAuditor::TrackDenylistSize(uint64_t denied_id_count) {
 }
 
 bool VersionAuditor::IsAuditDue() const {
+  // Such a version has no lists to calibrate.
+  if (summary_.vector_count() == 0) return false;
   return Clock::now() >= (may_start_early_ ? early_due_time_ : due_time_);
 }
 
@@ -148,7 +150,10 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
                    CopyDenylist(context_.store, denylist.ref, prefix));
   pb::AnswerSample scored_sample;
   ASSIGN_OR_RETURN(const Denylist denied_ids, Denylist::Read(context_.store, denylist_copy));
+  ASSIGN_OR_RETURN(const pb::IndexRecord index, context_.fleet.ReadIndexRecord(report_.index()));
   for (pb::SampledAnswer& answer : *sample.mutable_answers()) {
+    // After the restore of a backup, an index without a log has a revision too.
+    if (!index.has_writes()) answer.clear_revision();
     const uint32_t requested_k = answer.k();
     const auto excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size());
     if (answer.has_denylist_revision() && answer.denylist_revision() < denylist.revision) {

@@ -167,6 +167,8 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
     info.set_default_model_tag(index.default_model_tag());
   }
   info.set_last_dropped_version(index.last_dropped_version());
+  info.set_has_writes(index.has_writes());
+  info.set_trimmed_revision(index.trimmed_revision());
   info.set_denylist_revision(index.denylist_revision());
   info.set_denied_id_count(index.denylist().size() / sizeof(uint64_t));
   std::set<uint64_t> versions;
@@ -179,6 +181,7 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
     version_info.set_is_publication_held(IsPublicationHeld(index, record.summary().model_tag()));
     version_info.set_refusal(
         (record.has_refusal() ? record.refusal() : record.load_refusal()).message());
+    version_info.set_compacted_version(record.compacted_version());
     *version_info.mutable_summary() = record.summary();
     version_info.mutable_summary()->set_input_version(GetInputVersion(record));
     if (version_info.state() == v1::VERSION_STATE_STORED) continue;

@@ -1,6 +1,7 @@
 #include "control/fleet/fleet_manager.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -41,13 +42,14 @@ class EtcdFleetManager final : public FleetManager {
   CatalogLeader& GetCatalogLeader() override { return leader_; }
 
   absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
-                                          pb::BuildLogEntry build, uint64_t base_version) override {
+                                          pb::BuildLogEntry build,
+                                          uint64_t last_dropped_version) override {
     RETURN_IF_ERROR(ValidateName("index", index));
     ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
     RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
     const auto reserve = [&](pb::IndexRecord& record) {
-      if (base_version != 0 && base_version <= record.last_dropped_version()) {
-        return absl::NotFoundError(absl::StrCat("index ", index, " was dropped"));
+      if (!record.build_log().empty() && record.last_dropped_version() != last_dropped_version) {
+        return absl::UnavailableError(absl::StrCat("index ", index, " was dropped"));
       }
       record.set_last_reserved_version(record.last_reserved_version() + 1);
       build.set_version(record.last_reserved_version());
@@ -143,6 +145,7 @@ class EtcdFleetManager final : public FleetManager {
     version.set_recalibrated_version(origin.recalibrated_version);
     version.set_rebuilt_version(origin.rebuilt_version);
     version.set_rebuilt_shard_id(origin.rebuilt_shard_id);
+    version.set_compacted_version(origin.compacted_version);
     const auto add_version = [&](pb::IndexRecord& record) {
       return AddVersion(record, manifest.version(), version);
     };
@@ -158,7 +161,8 @@ class EtcdFleetManager final : public FleetManager {
     const auto version = index->versions().find(request.version());
     PublicationChecks checks = {request.allow_shrink(), request.allow_space_change(),
                                 VersionComparison()};
-    if (version != index->versions().end() && !version->second.was_publication_requested()) {
+    if (version != index->versions().end() && !version->second.was_publication_requested() &&
+        version->second.rebuilt_version() == 0) {
       ASSIGN_OR_RETURN(checks.comparison, CompareWithReplacedVersion(store_, *index, request));
     }
     const auto edit = [&](pb::IndexRecord& record) {
@@ -192,15 +196,49 @@ class EtcdFleetManager final : public FleetManager {
     return manifests;
   }
 
+  std::vector<std::shared_ptr<const pb::IndexRecord>> ListIndexesWithWrites() override {
+    const Catalog catalog = editor_.GetWatchedCopy();
+    std::vector<std::shared_ptr<const pb::IndexRecord>> indexes;
+    for (const auto& [name, index] : catalog.indexes) {
+      if (index->has_writes()) indexes.push_back(index.record);
+    }
+    return indexes;
+  }
+
+  absl::StatusOr<uint64_t> ReleaseWrites(std::string_view index, uint64_t last_dropped_version,
+                                         const LogUsage& usage) override {
+    const auto release = [&](pb::IndexRecord& record) {
+      if (record.last_dropped_version() == last_dropped_version) {
+        AdvanceTrimmedRevision(options_, usage, record);
+      }
+      return absl::OkStatus();
+    };
+    ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(index, release));
+    // A restore must not bring back a version whose writes the caller then deletes.
+    RETURN_IF_ERROR(leader_.ReadDurableIndexes().status());
+    return entry->trimmed_revision();
+  }
+
+  void ReportWrites(WriteReport report) override {
+    const std::lock_guard lock(write_report_mutex_);
+    write_report_ = std::move(report);
+  }
+
   absl::StatusOr<v1::ClusterStatus> GetClusterStatus() override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    return DescribeCluster(catalog);
+    v1::ClusterStatus cluster = DescribeCluster(catalog);
+    const std::lock_guard lock(write_report_mutex_);
+    write_report_.AddToCluster(cluster);
+    return cluster;
   }
 
   absl::StatusOr<v1::IndexInfo> GetIndex(std::string_view index) override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
-    return DescribeIndex(*record, catalog);
+    v1::IndexInfo info = DescribeIndex(*record, catalog);
+    const std::lock_guard lock(write_report_mutex_);
+    write_report_.AddToIndex(info);
+    return info;
   }
 
   absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
@@ -362,6 +400,8 @@ class EtcdFleetManager final : public FleetManager {
   DenylistUpdater denylist_updater_;
   ReconcileLoop reconcile_loop_;
   LostMembers lost_members_;
+  std::mutex write_report_mutex_;
+  WriteReport write_report_;
   BackgroundCalls store_calls_;
 };
 

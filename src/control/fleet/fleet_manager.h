@@ -16,6 +16,8 @@
 #include "catalog/etcd_client.h"
 #include "control/fleet/fleet_options.h"
 #include "control/fleet/shard_sizes.h"
+#include "control/fleet/write_report.h"
+#include "control/fleet/write_retention.h"
 #include "flashvec/internal/catalog.pb.h"
 #include "flashvec/internal/manifest.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
@@ -31,6 +33,7 @@ struct VersionOrigin {
   uint64_t recalibrated_version = 0;
   uint64_t rebuilt_version = 0;
   uint64_t rebuilt_shard_id = 0;
+  uint64_t compacted_version = 0;
 };
 
 // The consecutive revisions of a denylist from `first_revision` to `last_revision`.
@@ -69,10 +72,10 @@ class FleetManager {
   // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
   // if `index` fails ValidateName, and RESOURCE_EXHAUSTED if its record has no capacity for a
   // version of `shard_count` shards. Adds `build`, with that number, to the index's build log.
-  // NOT_FOUND if the build has a `base_version`, and the index has since been dropped.
+  // UNAVAILABLE if the index was dropped since the caller read `last_dropped_version`.
   virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
                                                   pb::BuildLogEntry build,
-                                                  uint64_t base_version) = 0;
+                                                  uint64_t last_dropped_version) = 0;
 
   // Returns the manifest of `version` if it is registered. Otherwise CANCELLED if the build was
   // cancelled, and FAILED_PRECONDITION if `index` was restored after `version` was reserved: the
@@ -123,6 +126,18 @@ class FleetManager {
 
   // The manifests of all registered versions that have not expired.
   virtual absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() = 0;
+
+  // The records with IndexRecord.has_writes, also of dropped indexes. They may lag etcd briefly.
+  virtual std::vector<std::shared_ptr<const pb::IndexRecord>> ListIndexesWithWrites() = 0;
+
+  // Returns a revision up to which the log of `index` may be trimmed: no version with a lower base
+  // revision can be loaded again. `usage` is that of the index after `last_dropped_version`.
+  virtual absl::StatusOr<uint64_t> ReleaseWrites(std::string_view index,
+                                                 uint64_t last_dropped_version,
+                                                 const LogUsage& usage) = 0;
+
+  // Replaces what GetClusterStatus and GetIndex show about writes.
+  virtual void ReportWrites(WriteReport report) = 0;
 
   // The methods of AdminService; see proto/flashvec/v1/admin_service.proto.
   virtual absl::StatusOr<v1::ClusterStatus> GetClusterStatus() = 0;

@@ -133,7 +133,8 @@ TEST_F(FleetManagerTest, ARepeatedRequestChangesNothingAlsoAfterARestore) {
   ASSERT_OK(DenyId(7, "first"));
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
-  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, 0));
+  ASSERT_OK(fleet_->ReserveVersion(
+      "items", 1, {}, fleet_->ReadIndexRecord("items").value().last_dropped_version()));
   ASSERT_OK(DenyId(8));
   ReplaceCatalog({});
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
@@ -164,7 +165,8 @@ TEST_F(FleetManagerTest, ADroppedIndexStaysDroppedAfterARestore) {
   EXPECT_THAT(ListObjects("catalog/denylists"), IsEmpty());
   ReplaceCatalog({});
   EXPECT_THAT(fleet_->GetIndex("items"), IsError(absl::StatusCode::kNotFound, "items"));
-  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, 0));
+  ASSERT_OK(fleet_->ReserveVersion(
+      "items", 1, {}, fleet_->ReadIndexRecord("items").value().last_dropped_version()));
   EXPECT_GT(fleet_->GetIndex("items").value().epoch(), 2);
 }
 
@@ -174,12 +176,12 @@ TEST_F(FleetManagerTest, KeepsABoundedNumberOfBackupsAndDenylists) {
   EXPECT_THAT(ListObjects("catalog/denylists"), SizeIs(2));
 }
 
-TEST_F(FleetManagerTest, ACorrectionDoesNotCreateADroppedIndexAgain) {
-  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, /*base_version=*/1));
+TEST_F(FleetManagerTest, ABuildThatWasPlannedBeforeADropDoesNotCreateTheIndexAgain) {
+  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, /*last_dropped_version=*/0));
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
-  const auto is_not_found = IsError(absl::StatusCode::kNotFound, "items");
-  EXPECT_THAT(fleet_->ReserveVersion("items", 1, {}, /*base_version=*/1), is_not_found);
-  EXPECT_THAT(fleet_->GetIndex("items"), is_not_found);
+  EXPECT_THAT(fleet_->ReserveVersion("items", 1, {}, /*last_dropped_version=*/0),
+              IsError(absl::StatusCode::kUnavailable, "dropped"));
+  EXPECT_THAT(fleet_->GetIndex("items"), IsError(absl::StatusCode::kNotFound, "items"));
 }
 
 }  // namespace

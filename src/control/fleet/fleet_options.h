@@ -26,6 +26,11 @@ struct FleetOptions {
   // Load below this rate moves no replica and makes no shard hot. The default is about 5% of what
   // a reference node can read.
   double min_balanced_lists_per_second = 5000;
+
+  // The least time for which the log keeps a write. An export must be built within this time.
+  Duration write_retention = std::chrono::hours(48);
+  // How long the log keeps the writes that a version needs after that was last loaded.
+  Duration stored_version_write_retention = std::chrono::days(7);
 };
 
 }  // namespace flashvec

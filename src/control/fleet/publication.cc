@@ -13,6 +13,7 @@
 #include "catalog/replication/membership.h"
 #include "control/fleet/build_log.h"
 #include "control/fleet/request_log.h"
+#include "control/fleet/write_retention.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -44,6 +45,16 @@ uint64_t GetServedBuildVersion(const pb::IndexRecord& index, const pb::TagRecord
   return tag.current_version() == 0 ? 0 : GetSummary(index, tag.current_version()).build_version();
 }
 
+// Whether the served lists are those from which the rebuild `version` started, or their compaction.
+bool ServesRebuiltLists(const pb::IndexRecord& index, uint64_t version) {
+  const pb::TagRecord& tag = GetTag(index, version);
+  const uint64_t rebuilt_version = index.versions().at(version).rebuilt_version();
+  if (tag.current_version() == 0 || rebuilt_version == 0) return false;
+  const pb::VersionRecord& served = index.versions().at(tag.current_version());
+  return served.summary().build_version() == rebuilt_version ||
+         (served.compacted_version() != 0 && served.rebuilt_version() == rebuilt_version);
+}
+
 // Whether the current version of its tag becomes the rollback version when `version` replaces it.
 // A rollback must lead to other data if any is loaded, since bad data may have caused the drift.
 bool DisplacesRollbackVersion(const pb::IndexRecord& index, uint64_t version) {
@@ -51,8 +62,7 @@ bool DisplacesRollbackVersion(const pb::IndexRecord& index, uint64_t version) {
   const uint64_t served_build = GetServedBuildVersion(index, tag);
   if (served_build == 0 || served_build == GetSummary(index, version).build_version()) return false;
   const bool can_roll_back = tag.previous_version() != 0 && !tag.is_rolled_back();
-  return !can_roll_back || index.versions().at(version).rebuilt_version() != served_build ||
-         tag.previous_version() == version;
+  return !can_roll_back || !ServesRebuiltLists(index, version) || tag.previous_version() == version;
 }
 
 void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
@@ -69,6 +79,7 @@ void RefuseAutomaticPublication(pb::IndexRecord& index, uint64_t version,
 void ClearPendingVersion(pb::TagRecord& tag) {
   tag.clear_pending_version();
   tag.clear_is_pending_canary();
+  tag.clear_is_pending_compaction();
   tag.clear_discards_previous_version();
   tag.clear_displaced_canary_version();
 }
@@ -76,11 +87,13 @@ void ClearPendingVersion(pb::TagRecord& tag) {
 // Whether the pending `version` replaces the canary of its tag. A correction of drift does not.
 bool DisplacesCanary(const pb::IndexRecord& index, uint64_t version) {
   const pb::TagRecord& tag = GetTag(index, version);
-  if (tag.canary_version() == 0 || tag.canary_version() == version) return false;
+  if (tag.canary_version() == 0 || tag.canary_version() == version || tag.is_pending_compaction()) {
+    return false;
+  }
   const uint64_t served_build = GetServedBuildVersion(index, tag);
   if (tag.is_pending_canary() || served_build == 0) return true;
   return served_build != GetSummary(index, version).build_version() &&
-         served_build != index.versions().at(version).rebuilt_version();
+         !ServesRebuiltLists(index, version);
 }
 
 // Leaves displaced_canary_version to the next pending version, or to ReloadDisplacedCanary.
@@ -122,6 +135,7 @@ void StartPublication(pb::IndexRecord& index, uint64_t version) {
   }
   if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   tag.clear_is_pending_canary();
+  tag.clear_is_pending_compaction();
   pb::VersionRecord& record = index.mutable_versions()->at(version);
   record.set_was_publication_requested(true);
   record.clear_refusal();
@@ -155,6 +169,7 @@ void EraseTagIfUnused(pb::IndexRecord& index, uint64_t version) {
 absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
   index.mutable_versions()->at(version).clear_load_refusal();
+  if (tag.is_pending_compaction()) CancelPendingVersion(index, tag, "a canary superseded it");
   if (tag.current_version() == version || tag.pending_version() == version) return absl::OkStatus();
   if (tag.canary_version() == version &&
       (tag.pending_version() == 0 || !DisplacesCanary(index, tag.pending_version()))) {
@@ -269,10 +284,38 @@ absl::Status CreateReplacedListsError(uint64_t base_version) {
 bool ServesRebuiltShards(const pb::IndexRecord& index, uint64_t version) {
   const pb::TagRecord& tag = GetTag(index, version);
   const pb::VersionRecord& rebuild = index.versions().at(version);
-  if (GetServedBuildVersion(index, tag) != rebuild.rebuilt_version()) return false;
-  const auto& shards = index.versions().at(tag.current_version()).shards();
+  if (!ServesRebuiltLists(index, version)) return false;
+  const pb::VersionRecord& served = index.versions().at(tag.current_version());
+  if (served.summary().build_version() != rebuild.rebuilt_version()) {
+    return served.rebuilt_shard_id() == rebuild.rebuilt_shard_id();
+  }
+  const auto& shards = served.shards();
   return rebuild.rebuilt_shard_id() == 0 ||
          std::ranges::count(shards, rebuild.rebuilt_shard_id(), &pb::ShardRecord::id) != 0;
+}
+
+// A compaction changes no row, so it may replace its version in any role, also during a hold. It
+// waits for every other publication, and a later one supersedes it.
+absl::Status CheckCompaction(const pb::IndexRecord& index, uint64_t version) {
+  const pb::TagRecord& tag = GetTag(index, version);
+  const uint64_t base = index.versions().at(version).compacted_version();
+  if (base != tag.current_version() && base != tag.previous_version() &&
+      base != tag.canary_version()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("it compacts version %d, which is no longer loaded", base));
+  }
+  if (tag.pending_version() == 0) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrFormat("version %d is loading", tag.pending_version()));
+}
+
+void ReplaceCompactedVersion(pb::IndexRecord& index, uint64_t version) {
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  const uint64_t base = index.versions().at(version).compacted_version();
+  if (tag.current_version() == base) tag.set_current_version(version);
+  if (tag.previous_version() == base) tag.set_previous_version(version);
+  if (tag.canary_version() == base) tag.set_canary_version(version);
+  if (index.versions().contains(base)) index.mutable_versions()->at(base).set_was_compacted(true);
+  AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_PUBLISHED);
 }
 
 absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
@@ -288,10 +331,11 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
         "its model tag was unpublished during the build; `flashvec publish` serves it again");
   }
   const pb::TagRecord& tag = GetTag(index, version);
-  const bool is_being_replaced = tag.pending_version() != 0 && !tag.is_pending_canary();
+  const bool is_being_replaced =
+      tag.pending_version() != 0 && !tag.is_pending_canary() && !tag.is_pending_compaction();
   // A correction leaves a canary in place, so its build retries until that has loaded.
   absl::Status correction_status =
-      tag.pending_version() == 0
+      !tag.is_pending_canary()
           ? absl::OkStatus()
           : absl::UnavailableError(absl::StrFormat("canary %d is loading", tag.pending_version()));
   if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
@@ -461,11 +505,19 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
                                          const PublicationChecks& checks) {
   RETURN_IF_ERROR(CheckVersionExists(index, version));
   if (index.versions().at(version).was_publication_requested()) return absl::OkStatus();
-  absl::Status status = CheckAutomaticPublication(index, version);
-  if (status.ok()) status = CheckReplacement(index, version, checks);
+  const pb::VersionRecord& record = index.versions().at(version);
+  const bool is_compaction = record.compacted_version() != 0;
+  absl::Status status = CheckWritesAreRetained(index, version, record.summary().base_revision());
+  status.Update(is_compaction ? CheckCompaction(index, version)
+                              : CheckAutomaticPublication(index, version));
+  // A rebuild differs from its base only by writes, which callers already see.
+  if (status.ok() && record.rebuilt_version() == 0) {
+    status = CheckReplacement(index, version, checks);
+  }
   if (absl::IsUnavailable(status)) return status;
   if (status.ok()) {
     StartPublication(index, version);
+    GetMutableTag(index, version).set_is_pending_compaction(is_compaction);
     RecordSameSpace(index, version, checks.comparison);
   } else {
     RefuseAutomaticPublication(index, version, status);
@@ -481,6 +533,8 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
     return absl::InvalidArgumentError(absl::StrCat("mode ", request.mode(), " is unknown"));
   }
   if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return UnloadCanary(index, version);
+  RETURN_IF_ERROR(
+      CheckWritesAreRetained(index, version, GetSummary(index, version).base_revision()));
   if (std::ranges::count(ListLoadedVersions(index), version) == 0) {
     RETURN_IF_ERROR(CheckRecordCapacity(index, index.versions().at(version).shards_size()));
   }
@@ -519,12 +573,14 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   CompleteWaitingRequests(index, version);
   pb::TagRecord& tag = GetMutableTag(index, version);
   const bool is_canary = tag.is_pending_canary();
+  const bool is_compaction = tag.is_pending_compaction();
   if (tag.canary_version() == version || DisplacesCanary(index, version)) {
     tag.clear_canary_version();
   }
   ClearPendingVersion(tag);
   index.set_epoch(index.epoch() + 1);
   if (is_canary) return tag.set_canary_version(version);
+  if (is_compaction) return ReplaceCompactedVersion(index, version);
   const std::string& model_tag = GetSummary(index, version).model_tag();
   if (index.default_tag_state() == pb::IndexRecord::DEFAULT_TAG_STATE_UNSET) {
     SetDefaultTag(index, model_tag);
@@ -741,6 +797,9 @@ void ClearIndex(pb::IndexRecord& index) {
   index.clear_default_model_tag();
   index.clear_last_default_version();
   index.clear_unpublished_tags();
+  index.clear_trimmed_revision();
+  index.clear_expired_revision();
+  index.clear_revision_times();
   index.clear_denylist();
   index.clear_staged_denylist();
   index.clear_tags();

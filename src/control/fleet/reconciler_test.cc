@@ -30,6 +30,7 @@ struct VersionSpec {
   uint64_t recalibrated_version = 0;
   uint64_t rebuilt_version = 0;
   uint32_t min_replica_count = 0;
+  uint64_t compacted_version = 0;
 };
 
 class ReconcilerTest : public ::testing::Test {
@@ -61,6 +62,7 @@ class ReconcilerTest : public ::testing::Test {
     record.mutable_summary()->set_manifest_checksum(version);
     record.set_recalibrated_version(spec.recalibrated_version);
     record.set_rebuilt_version(spec.rebuilt_version);
+    record.set_compacted_version(spec.compacted_version);
     for (uint64_t shard = 0; shard < 4; ++shard) {
       pb::ShardRecord& shard_record = *record.add_shards();
       shard_record.set_id(100 * (spec.recalibrated_version ? spec.recalibrated_version : version) +
@@ -70,6 +72,12 @@ class ReconcilerTest : public ::testing::Test {
     }
     EXPECT_OK(AddVersion(index_, version, record));
     return version;
+  }
+
+  // Deletes have removed half of the rows.
+  uint64_t RegisterCompaction(uint64_t version) {
+    return RegisterVersion(
+        {.vector_count = 50, .rebuilt_version = version, .compacted_version = version});
   }
 
   // One pass of the controller, after which every node that is not stalled loads its assignment.
@@ -490,6 +498,72 @@ TEST_F(ReconcilerTest, TheDefaultTagChangesOnlyToAServedAndComparedVersion) {
   EXPECT_GT(index_.epoch(), epoch);
   ASSERT_OK(PublishAutomatically(RegisterVersion()));
   EXPECT_EQ(FindServedVersion(index_, ""), 3);
+}
+
+TEST_F(ReconcilerTest, ACompactionTakesOverOnlyTheRoleOfItsVersion) {
+  PublishVersions(2);
+  ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
+  for (const uint64_t version : {1, 2, 3})
+    ASSERT_OK(PublishAutomatically(RegisterCompaction(version)));
+  EXPECT_EQ(index_.tags().at("").previous_version(), 4);
+  EXPECT_EQ(GetCurrentVersion(), 5);
+  EXPECT_EQ(index_.tags().at("").canary_version(), 6);
+}
+
+TEST_F(ReconcilerTest, ACompactionUndoesNoRollbackOrHold) {
+  PublishVersions(2);
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterCompaction(2)));
+  const uint64_t late_compaction = RegisterCompaction(2);
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
+  ASSERT_OK(PublishAutomatically(late_compaction));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  EXPECT_THAT(RollBackVersion(index_, "", catalog_), IsError(kFailedPrecondition, "already"));
+  ASSERT_OK(PublishAutomatically(RegisterCompaction(1)));
+  EXPECT_EQ(GetCurrentVersion(), 5);
+  EXPECT_TRUE(IsPublicationHeld(index_, ""));
+}
+
+TEST_F(ReconcilerTest, ACompactionNeitherBlocksNorReplacesABuildThatStartedEarlier) {
+  PublishVersions(1);
+  const uint64_t build = RegisterVersion();
+  ASSERT_OK(PublishAutomatically(RegisterCompaction(1)));
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterCompaction(3)));
+  ASSERT_OK(RequestAutomaticPublication(index_, build));
+  const uint64_t compaction = RegisterCompaction(3);
+  EXPECT_THAT(RequestAutomaticPublication(index_, compaction),
+              IsError(absl::StatusCode::kUnavailable, "loading"));
+  RunRounds();
+  ASSERT_OK(PublishAutomatically(compaction));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(build, compaction));
+  EXPECT_THAT(PublishAutomatically(RegisterCompaction(3)),
+              IsError(kFailedPrecondition, "no longer loaded"));
+}
+
+TEST_F(ReconcilerTest, ARebuildReplacesACompactionOfItsLists) {
+  PublishVersions(2);
+  const uint64_t rebuild = RegisterVersion({.rebuilt_version = 2});
+  ASSERT_OK(PublishAutomatically(RegisterCompaction(2)));
+  ASSERT_OK(PublishAutomatically(rebuild));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(rebuild, 1));
+}
+
+TEST_F(ReconcilerTest, CompactionsExpireNoBuild) {
+  PublishVersions(4);
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_OK(PublishAutomatically(RegisterCompaction(GetCurrentVersion())));
+  }
+  EXPECT_EQ(index_.tags().at("").previous_version(), 3);
+  EXPECT_TRUE(index_.versions().contains(1) && index_.versions().contains(2));
+  EXPECT_LT(index_.versions_size(), 10);
+}
+
+TEST_F(ReconcilerTest, AVersionThatLacksTrimmedWritesIsNotLoaded) {
+  const uint64_t version = RegisterVersion();
+  index_.set_trimmed_revision(1);
+  for (const absl::Status& status : {PublishAutomatically(version), PublishManually(version),
+                                     PublishInMode(version, v1::PUBLISH_MODE_LOAD)}) {
+    EXPECT_THAT(status, IsError(kFailedPrecondition, "would lose writes"));
+  }
 }
 
 TEST_F(ReconcilerTest, AHoldOfAllTagsCanBeReleasedForOne) {

@@ -38,6 +38,7 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
   answer.set_list_count(response.cost().lists_scanned());
   answer.set_is_near_denied_ids(is_near_denied_ids);
   answer.set_denylist_revision(denylist_revision_);
+  answer.set_revision(response.revision());
   byte_count_ += answer.ByteSizeLong();
   while (answers_by_rank_.size() > kMaxAnswerCount || byte_count_ > kMaxBytes) {
     const auto last = answers_by_rank_.extract(std::prev(answers_by_rank_.end()));

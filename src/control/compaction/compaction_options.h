@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace flashvec {
+
+// When the controller merges writes into new lists; journal/compaction.md explains the defaults.
+struct CompactionOptions {
+  bool is_enabled = true;
+  // A version is compacted once writes have changed this share of its rows, and this many.
+  double max_changed_share = 0.2;
+  uint64_t min_changed_row_count = 10'000;
+};
+
+}  // namespace flashvec

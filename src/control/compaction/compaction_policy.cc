@@ -1,0 +1,77 @@
+#include "control/compaction/compaction_policy.h"
+
+#include <algorithm>
+#include <functional>
+
+namespace flashvec {
+namespace {
+
+using Candidates = std::map<VersionKey, CompactionCandidate>;
+using State = CompactionCandidate::State;
+
+// The writes that arrive during a compaction are in RAM twice, for the old and the new version, and
+// are those that the next compaction starts with. A third thus sustains the highest write rate.
+constexpr uint64_t kBudgetDivisor = 3;
+// Fewer calls take little space and are replayed quickly, which does not justify a compaction.
+constexpr uint64_t kMaxExpiredRevisionCount = 10'000;
+
+void AddIfIdle(const Candidates& candidates, const VersionKey& key,
+               std::vector<VersionKey>& selected) {
+  if (candidates.at(key).state == State::kIdle && std::ranges::count(selected, key) == 0) {
+    selected.push_back(key);
+  }
+}
+
+// Selects the largest versions of `node` until the others use less than its threshold.
+void SelectForMemory(const Candidates& candidates, const v1::NodeStats& node,
+                     std::vector<VersionKey>& selected) {
+  const uint64_t threshold_bytes = node.write_memory_budget_bytes() / kBudgetDivisor;
+  if (node.write_memory_bytes() <= threshold_bytes) return;
+  std::vector<std::pair<uint64_t, VersionKey>> idle_versions;
+  uint64_t idle_bytes = 0;
+  uint64_t blocked_bytes = 0;
+  for (const v1::VersionWriteStats& writes : node.version_writes()) {
+    const auto candidate = candidates.find({writes.index(), writes.version()});
+    if (candidate == candidates.end()) continue;
+    if (candidate->second.state == State::kBackingOff) blocked_bytes += writes.memory_bytes();
+    if (candidate->second.state != State::kIdle) continue;
+    idle_versions.emplace_back(writes.memory_bytes(), candidate->first);
+    idle_bytes += writes.memory_bytes();
+  }
+  std::ranges::sort(idle_versions, std::greater<>());
+  for (const auto& [memory_bytes, key] : idle_versions) {
+    // A version whose compaction fails reduces the budget of the others.
+    if (idle_bytes + blocked_bytes / kBudgetDivisor <= threshold_bytes) break;
+    AddIfIdle(candidates, key, selected);
+    idle_bytes -= memory_bytes;
+  }
+}
+
+}  // namespace
+
+std::vector<VersionKey> SelectCompactions(const CompactionOptions& options,
+                                          const Candidates& candidates,
+                                          std::span<const v1::NodeStats> nodes) {
+  std::vector<VersionKey> selected;
+  if (!options.is_enabled) return selected;
+  for (const v1::NodeStats& node : nodes) SelectForMemory(candidates, node, selected);
+  for (const v1::NodeStats& node : nodes) {
+    for (const v1::VersionWriteStats& writes : node.version_writes()) {
+      const auto candidate = candidates.find({writes.index(), writes.version()});
+      if (candidate != candidates.end() &&
+          writes.changed_row_count() >= options.min_changed_row_count &&
+          static_cast<double>(writes.changed_row_count()) >=
+              options.max_changed_share * static_cast<double>(candidate->second.vector_count)) {
+        AddIfIdle(candidates, candidate->first, selected);
+      }
+    }
+  }
+  for (const auto& [key, candidate] : candidates) {
+    if (candidate.expired_revision_count >= kMaxExpiredRevisionCount) {
+      AddIfIdle(candidates, key, selected);
+    }
+  }
+  return selected;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,34 @@
+// Decides which loaded versions to compact, without I/O; see docs/compaction.md.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "control/compaction/compaction_options.h"
+#include "flashvec/v1/node_service.pb.h"
+
+namespace flashvec {
+
+// An index and one of its versions.
+using VersionKey = std::pair<std::string, uint64_t>;
+
+// A loaded version whose lists lack a write.
+struct CompactionCandidate {
+  enum class State { kIdle, kRunning, kBackingOff };
+
+  State state = State::kIdle;
+  uint64_t vector_count = 0;
+  // The revisions that the log keeps beyond its retention period for this version.
+  uint64_t expired_revision_count = 0;
+};
+
+// Returns the idle `candidates` that are due, most urgent first.
+std::vector<VersionKey> SelectCompactions(
+    const CompactionOptions& options, const std::map<VersionKey, CompactionCandidate>& candidates,
+    std::span<const v1::NodeStats> nodes);
+
+}  // namespace flashvec

@@ -1,0 +1,159 @@
+#include "control/compaction/compactor.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/records.h"
+#include "control/fleet/publication.h"
+#include "util/status_macros.h"
+#include "util/utf8.h"
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kMinBackoff = std::chrono::seconds(2);
+constexpr Duration kMaxBackoff = std::chrono::minutes(10);
+// Builds share the workers equally, so more would only delay the most urgent ones.
+constexpr int kMaxRunningCount = 4;
+
+// Reads the store only if no node is known to follow the log. Returns 0 if that fails: TrimLogs
+// reports the error, and one damaged log must not stop the compaction of other indexes.
+uint64_t FindHeadRevision(const std::string& index, std::span<const v1::NodeStats> nodes,
+                          WriteLogs& logs) {
+  uint64_t revision = 0;
+  for (const v1::NodeStats& node : nodes) {
+    for (const v1::VersionWriteStats& stats : node.version_writes()) {
+      if (stats.index() != index || stats.is_stale()) continue;
+      revision = std::max(revision, stats.head_revision());
+    }
+  }
+  return revision != 0 ? revision : logs.GetRange(index).value_or(LogRange()).head_revision;
+}
+
+}  // namespace
+
+Compactor::Compactor(const CompactionOptions& options, BuildManager& builds, LiveTraffic& traffic,
+                     WriteLogs& logs)
+    : options_(options),
+      builds_(builds),
+      fleet_(builds.context().fleet),
+      traffic_(traffic),
+      logs_(logs),
+      poll_thread_(kPollInterval,
+                   [this] {
+                     const absl::Status status = PollWrites();
+                     if (std::exchange(poll_status_, status) == status || status.ok()) return;
+                     spdlog::warn("cannot check the writes for compaction: {}", status.message());
+                   }),
+      trim_thread_(builds.context().options.garbage_collection_interval, [this] { TrimLogs(); }) {}
+
+absl::Status Compactor::PollWrites() {
+  std::map<std::string, std::shared_ptr<const pb::IndexRecord>> indexes;
+  for (const auto& index : fleet_.ListIndexesWithWrites()) {
+    if (!IsDropped(*index)) indexes[index->name()] = index;
+  }
+  std::erase_if(progress_, [&](const auto& entry) { return !indexes.contains(entry.first); });
+  std::vector<v1::NodeStats> nodes;
+  if (!indexes.empty()) {
+    ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, fleet_.GetClusterStatus());
+    nodes = traffic_.FetchNodeStats(cluster);
+  }
+
+  WriteReport report;
+  for (const v1::NodeStats& node : nodes) {
+    report.nodes[node.node_id()].set_used_bytes(node.write_memory_bytes());
+    report.nodes[node.node_id()].set_budget_bytes(node.write_memory_budget_bytes());
+  }
+  std::map<VersionKey, CompactionCandidate> candidates;
+  for (const auto& [name, index] : indexes) {
+    const uint64_t head_revision = FindHeadRevision(name, nodes, logs_);
+    report.indexes[name] = progress_[name].AddSample(*index, head_revision, nodes, Clock::now());
+    TrackCompactions(*index, report.indexes[name], candidates);
+  }
+  fleet_.ReportWrites(std::move(report));
+  std::erase_if(attempts_, [&](const auto& entry) { return !candidates.contains(entry.first); });
+
+  const auto is_running = [](const auto& entry) { return entry.second.build_version != 0; };
+  for (const auto& [name, version] : SelectCompactions(options_, candidates, nodes)) {
+    if (std::ranges::count_if(attempts_, is_running) >= kMaxRunningCount) break;
+    StartCompaction(*indexes.at(name), version);
+  }
+  return absl::OkStatus();
+}
+
+void Compactor::TrackCompactions(const pb::IndexRecord& index, IndexWriteReport& report,
+                                 std::map<VersionKey, CompactionCandidate>& candidates) {
+  const std::vector<pb::BuildRecord> builds = builds_.ListUnfinishedBuilds(index.name());
+  for (auto& [version, writes] : report.versions) {
+    const v1::VersionSummary& summary = index.versions().at(version).summary();
+    if (IsPending(index, version) || summary.base_revision() >= report.head_revision) continue;
+    const VersionKey key(index.name(), version);
+    Attempts& attempts = attempts_[key];
+    const auto build = std::ranges::find(builds, version, &pb::BuildRecord::compacted_version);
+    if (build != builds.end()) {
+      attempts.build_version = build->info().version();
+    } else if (attempts.build_version != 0) {
+      RecordResult(index.name(), attempts);
+    }
+    writes.set_compaction_version(attempts.build_version);
+    writes.set_compaction_error(attempts.error);
+
+    CompactionCandidate& candidate = candidates[key];
+    candidate.vector_count = summary.vector_count();
+    candidate.expired_revision_count =
+        std::max(index.expired_revision(), summary.base_revision()) - summary.base_revision();
+    if (attempts.build_version != 0) {
+      candidate.state = CompactionCandidate::State::kRunning;
+    } else if (Clock::now() < attempts.retry_time) {
+      candidate.state = CompactionCandidate::State::kBackingOff;
+    }
+  }
+}
+
+void Compactor::RecordResult(const std::string& index, Attempts& attempts) {
+  v1::GetBuildRequest request;
+  request.set_index(index);
+  request.set_version(std::exchange(attempts.build_version, 0));
+  const absl::StatusOr<v1::BuildInfo> build = builds_.GetBuild(request);
+  if (!build.ok()) return attempts.RecordFailure(SanitizeMessage(build.status().message()), {});
+  if (build->error_code() != 0) {
+    attempts.RecordFailure(build->error(), FromSeconds(build->elapsed_seconds()));
+  }
+}
+
+void Compactor::StartCompaction(const pb::IndexRecord& index, uint64_t version) {
+  Attempts& attempts = attempts_.at({index.name(), version});
+  const absl::StatusOr<v1::BuildInfo> build = builds_.StartCompaction(index, version);
+  if (build.ok()) {
+    attempts.build_version = build->version();
+    spdlog::info("build {} compacts version {} of index {}", build->version(), version,
+                 index.name());
+  } else if (absl::IsAborted(build.status())) {
+    attempts.retry_time = Clock::now() + kMinBackoff;
+  } else {
+    attempts.RecordFailure(SanitizeMessage(build.status().message()), {});
+  }
+}
+
+void Compactor::Attempts::RecordFailure(std::string message, Duration attempt_duration) {
+  // The first failure is usually a publication that has superseded the compaction.
+  backoff =
+      error.empty() ? kMinBackoff : std::max(std::min(2 * backoff, kMaxBackoff), attempt_duration);
+  error = std::move(message);
+  retry_time = Clock::now() + backoff;
+}
+
+void Compactor::TrimLogs() {
+  for (const auto& index : fleet_.ListIndexesWithWrites()) {
+    const absl::Status status = builds_.TrimWriteLog(*index);
+    if (status.ok()) continue;
+    spdlog::warn("cannot trim the write log of index {}: {}", index->name(), status.message());
+    if (absl::IsUnavailable(status)) return;
+  }
+}
+
+}  // namespace flashvec
