@@ -33,7 +33,7 @@ def cluster(start_module_cluster, tmp_path_factory):
     cluster = start_module_cluster(nodes=1, settings=settings | {"node.drive_profile": "reference"})
     cluster.build(
         "items", write_rows(tmp_path / "items.parquet", ITEMS), attribute_columns="price",
-        k_range=f"{K}:{K}", max_excluded_ids=K, encoding="raw", copies=4,
+        k_range=f"{K}:{K}", max_excluded_ids=0, encoding="raw", copies=4,
     )  # fmt: skip
     cluster.build(
         "locations", write_rows(tmp_path / "locations.parquet", LOCATIONS),
@@ -58,21 +58,13 @@ def test_small_queries_on_another_index_do_not_get_a_filter_refused(cluster):
     wait_until(is_filter_answered)
 
 
-@pytest.mark.parametrize(
-    ("excluded_count", "message"),
-    [
-        (0, "the filter needs .* raise the timeout.* widen the filter"),
-        (K, f"^after {K} denied or excluded ids, .* raise the timeout, exclude fewer"),
-    ],
-)
-def test_filter_too_costly_for_its_timeout_is_refused(cluster, excluded_count, message):
+def test_filter_too_costly_for_its_timeout_is_refused(cluster):
     # Only the node has the short timeout, so its error arrives however late.
     request = SearchRequest(
         index="items",
         query=ITEMS[0],
         k=K,
         filter=convert_filter(FILTER),
-        exclude_ids=range(excluded_count),
         timeout_us=1000,
     )
     token = cluster.read_config().get("security", {}).get("query_token", "")
@@ -89,7 +81,7 @@ def test_filter_too_costly_for_its_timeout_is_refused(cluster, excluded_count, m
                 metadata=[("authorization", f"Bearer {token}")],
             )
         return error.value.code() == grpc.StatusCode.RESOURCE_EXHAUSTED and re.search(
-            message, error.value.details()
+            "the filter needs .* raise the timeout", error.value.details()
         )
 
     wait_until(is_refused)

@@ -91,21 +91,24 @@ TEST_F(CalibrationTest, ReachesEachTargetOnUnseenQueriesBetweenKnots) {
   }
 }
 
-TEST_F(CalibrationTest, OnlyQueriesUnlikeTheSampleReadASecondBatch) {
+TEST_F(CalibrationTest, QueriesUnlikeTheSampleGetMoreListsInTheFirstBatch) {
   ASSERT_NO_FATAL_FAILURE(BuildGeneratedIndex());
   ASSERT_OK_AND_ASSIGN(const auto state, RunUntilRound(pb::CALIBRATION_ROUND_DONE));
   ASSERT_OK_AND_ASSIGN(const ProbeModel model, ProbeModel::FromProto(state.model()));
   LocalSearcher searcher = source_->CreateSearcher();
-  const auto count_repeated_searches = [&](float offset) {
-    size_t count = 0;
-    for (size_t i = kQueryCount; i < 2 * kQueryCount; ++i) {
-      for (float& value : queries_.row(i)) value += offset;
-      count += searcher.Search(model, {queries_.row(i), 100}).value().scan_step_count > 1 ? 1 : 0;
-    }
-    return count;
-  };
-  EXPECT_LE(count_repeated_searches(0), kQueryCount / 40);
-  EXPECT_EQ(count_repeated_searches(1), kQueryCount);
+  size_t repeated_search_count = 0;
+  for (size_t i = kQueryCount; i < 2 * kQueryCount; ++i) {
+    ASSERT_OK_AND_ASSIGN(const LocalAnswer usual, searcher.Search(model, {queries_.row(i), 100}));
+    EXPECT_EQ(usual.scan_step_count, 1);
+    for (float& value : queries_.row(i)) value += 1;
+    ASSERT_OK_AND_ASSIGN(const LocalAnswer outlier, searcher.Search(model, {queries_.row(i), 100}));
+    ASSERT_OK_AND_ASSIGN(
+        const LocalAnswer predicted,
+        searcher.Search(model, {.vector = queries_.row(i), .k = 100, .fixed_probe_k = 100}));
+    EXPECT_GE(outlier.scanned_list_count, 2 * predicted.scanned_list_count);
+    repeated_search_count += outlier.scan_step_count - 1;
+  }
+  EXPECT_LE(repeated_search_count, kQueryCount / 40);
 }
 
 TEST(CalibrationQueryCountTest, HighTargetAtASmallKGetsMoreQueriesInASmallIndex) {

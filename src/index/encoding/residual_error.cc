@@ -22,11 +22,7 @@ constexpr double kRelativeTransformError = 0x1p-16;
 
 double ComputeSquare(double value) { return value * value; }
 
-// Of the inner product of the query's residual r and a code y.
-struct ProductStatistics {
-  double error_variance = 0;
-  double max_square = 0;  // |r|^2 |y|^2
-};
+using ProductStatistics = ResidualErrorModel::ProductStatistics;
 
 ProductStatistics ComputeProductStatistics(const ResidualHeader& header, const char* field_table,
                                            std::span<const float> query_residual) {
@@ -70,58 +66,59 @@ ProductStatistics ComputeProductStatistics(const ResidualHeader& header, const c
 
 }  // namespace
 
-void EstimateResidualErrors(const Codec& codec, const char* list,
-                            const ResidualScorer::Scratch& scratch,
-                            std::span<const float> distances, std::span<float> errors) {
-  const ResidualHeader header = LoadUnaligned<ListHeader>(list).residual;
-  const ProductStatistics product =
-      ComputeProductStatistics(header, list + codec.layout().fields_offset, scratch.query_residual);
-  const Metric metric = codec.metric();
-  const size_t capacity = codec.list_capacity();
-  const size_t factor_bytes = codec.ToProto().factor_bytes();
-  const size_t magnitude_bits = GetMagnitudeBits(metric, factor_bytes);
+void ReadResidualFactors(const Codec& codec, const char* list, std::span<uint32_t> factors) {
   const auto* columns = reinterpret_cast<const uint8_t*>(list + codec.layout().factors_offset);
-  const double distance_scale = metric == kCosine ? 0.5 : 1;
-  const double transform_variance =
-      metric == kInnerProduct || codec.transforms().size() > 1
-          ? ComputeSquare(kRelativeTransformError * scratch.reference_distance)
-          : 0;
-  for (size_t i = 0; i < distances.size(); ++i) {
-    uint32_t factors = 0;
-    for (size_t byte = factor_bytes; byte-- > 0;) {
-      factors = factors << 8 | columns[byte * capacity + i];
-    }
-    const uint32_t magnitude_code = factors & ((1U << magnitude_bits) - 1);
-    const double rounded_magnitude = DecodeMagnitude(header, magnitude_code);
-    const double magnitude_step = DecodeMagnitude(header, magnitude_code + 1) - rounded_magnitude;
-    const double magnitude = std::max(rounded_magnitude, magnitude_step / 2);
-    const double coefficient =
-        header.coefficient_min + double{header.coefficient_step} * (factors >> magnitude_bits);
-
-    // `term` is `gain` * <r, y> in the formulas of residual_format.h.
-    double gain = magnitude;
-    double term = scratch.reference_distance - distances[i] / distance_scale;
-    double rounding_square = 0;
-    if (metric == kInnerProduct) {
-      term -= coefficient * scratch.radial_component;
-      rounding_square = ComputeSquare(term / magnitude * magnitude_step) +
-                        ComputeSquare(double{header.coefficient_step} * scratch.radial_component);
-    } else {
-      gain *= coefficient;
-      term += ComputeSquare(rounded_magnitude);
-      rounding_square = ComputeSquare((2 * magnitude - term / magnitude) * magnitude_step) +
-                        ComputeSquare(term / coefficient * header.coefficient_step);
-    }
-    // The argument order of std::max discards NaN, which zero factors and malformed lists cause.
-    const double orthogonal_square =
-        std::max(kMinOrthogonalShare * ComputeSquare(gain),
-                 ComputeSquare(gain) - ComputeSquare(term) / product.max_square);
-    const double variance = orthogonal_square * product.error_variance +
-                            std::max(0.0, rounding_square) / 12 + transform_variance;
-    errors[i] = static_cast<float>(std::min<double>(
-        kMaxDistance,
-        std::max<double>(std::numeric_limits<float>::min(), distance_scale * std::sqrt(variance))));
+  std::ranges::fill(factors, 0);
+  for (size_t byte = codec.ToProto().factor_bytes(); byte-- > 0;) {
+    const uint8_t* column = columns + byte * codec.list_capacity();
+    for (size_t i = 0; i < factors.size(); ++i) factors[i] = factors[i] << 8 | column[i];
   }
+}
+
+ResidualErrorModel::ResidualErrorModel(const Codec& codec, const char* list,
+                                       const ResidualScorer::Scratch& scratch)
+    : header_(LoadUnaligned<ListHeader>(list).residual),
+      product_(ComputeProductStatistics(header_, list + codec.layout().fields_offset,
+                                        scratch.query_residual)),
+      metric_(codec.metric()),
+      magnitude_bits_(GetMagnitudeBits(metric_, codec.ToProto().factor_bytes())),
+      reference_distance_(scratch.reference_distance),
+      radial_component_(scratch.radial_component) {}
+
+float ResidualErrorModel::EstimateError(uint32_t factors, float distance) const {
+  const double distance_scale = metric_ == kCosine ? 0.5 : 1;
+  const double transform_variance =
+      metric_ == kInnerProduct ? ComputeSquare(kRelativeTransformError * reference_distance_) : 0;
+  const uint32_t magnitude_code = factors & ((1U << magnitude_bits_) - 1);
+  const double rounded_magnitude = DecodeMagnitude(header_, magnitude_code);
+  const double magnitude_step = DecodeMagnitude(header_, magnitude_code + 1) - rounded_magnitude;
+  const double magnitude = std::max(rounded_magnitude, magnitude_step / 2);
+  const double coefficient =
+      header_.coefficient_min + double{header_.coefficient_step} * (factors >> magnitude_bits_);
+
+  // `term` is `gain` * <r, y> in the formulas of residual_format.h.
+  double gain = magnitude;
+  double term = reference_distance_ - distance / distance_scale;
+  double rounding_square = 0;
+  if (metric_ == kInnerProduct) {
+    term -= coefficient * radial_component_;
+    rounding_square = ComputeSquare(term / magnitude * magnitude_step) +
+                      ComputeSquare(double{header_.coefficient_step} * radial_component_);
+  } else {
+    gain *= coefficient;
+    term += ComputeSquare(rounded_magnitude);
+    rounding_square = ComputeSquare((2 * magnitude - term / magnitude) * magnitude_step) +
+                      ComputeSquare(term / coefficient * header_.coefficient_step);
+  }
+  // The argument order of std::max discards NaN, which zero factors and malformed lists cause.
+  const double orthogonal_square =
+      std::max(kMinOrthogonalShare * ComputeSquare(gain),
+               ComputeSquare(gain) - ComputeSquare(term) / product_.max_square);
+  const double variance = orthogonal_square * product_.error_variance +
+                          std::max(0.0, rounding_square) / 12 + transform_variance;
+  return static_cast<float>(std::min<double>(
+      kMaxDistance,
+      std::max<double>(std::numeric_limits<float>::min(), distance_scale * std::sqrt(variance))));
 }
 
 }  // namespace flashvec

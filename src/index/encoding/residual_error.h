@@ -1,16 +1,39 @@
 // Estimates the standard errors of the distances that a ResidualScorer computes.
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "index/encoding/residual_scorer.h"
 
 namespace flashvec {
 
-// `scratch` and `distances` are those of the ScoreList call for `list`. Writes one positive, finite
-// value for each of `distances` to `errors`, the same on every CPU.
-void EstimateResidualErrors(const Codec& codec, const char* list,
-                            const ResidualScorer::Scratch& scratch,
-                            std::span<const float> distances, std::span<float> errors);
+// Writes the packed factors of the first entries of `list`.
+void ReadResidualFactors(const Codec& codec, const char* list, std::span<uint32_t> factors);
+
+// What the errors of one list's entries have in common for one query. It outlives the list, so only
+// the selected entries need an estimate.
+class ResidualErrorModel {
+ public:
+  // `scratch` is that of the ScoreList call for `list`.
+  ResidualErrorModel(const Codec& codec, const char* list, const ResidualScorer::Scratch& scratch);
+
+  // The result is positive, finite and the same on every CPU.
+  float EstimateError(uint32_t factors, float distance) const;
+
+  // Of the inner product of the query's residual r and a code y.
+  struct ProductStatistics {
+    double error_variance = 0;
+    double max_square = 0;  // |r|^2 |y|^2
+  };
+
+ private:
+  ResidualHeader header_;
+  ProductStatistics product_;
+  Metric metric_;
+  size_t magnitude_bits_;
+  float reference_distance_;
+  float radial_component_;
+};
 
 }  // namespace flashvec

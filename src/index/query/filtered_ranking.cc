@@ -4,11 +4,13 @@
 #include <cmath>
 #include <limits>
 
+#include <absl/container/flat_hash_map.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "index/attributes/code_filter.h"
 #include "index/kernels/sort_key.h"
-#include "index/query/convergence_check.h"
+#include "index/query/miss_estimate.h"
+#include "index/recall_promise.h"
 
 namespace flashvec {
 namespace {
@@ -41,6 +43,12 @@ constexpr double kMinLocalShareRatio = 0.5;
 // fewer lists.
 constexpr double kMinListRatio = 1.5;
 
+constexpr double kToleratedMissRatio = 2.75;
+// Below this multiple of the expected matches, the estimated shares were wrong.
+constexpr double kMinConfirmedShare = 0.65;
+// The fewest lists that any query reads.
+constexpr size_t kNearestListCount = 8;
+
 }  // namespace
 
 void FilteredRanking::Start(const RoutingData& routing, const Query& query) {
@@ -68,7 +76,9 @@ RankingOptions FilteredRanking::GetOptions() const {
       .candidate_limit = width_};
 }
 
-bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_count) {
+bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_count,
+                                 bool is_outlier) {
+  is_outlier_ = is_outlier;
   OrderLists(ranking);
   if (unfiltered_mass_ == 0) {
     unfiltered_mass_ = static_cast<double>(unfiltered_list_count);
@@ -96,12 +106,13 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   if (query_.budget == 0) {
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
                                         uses_value_lists_, query_.probe_k, features_);
+    if (is_outlier) query_.budget = 2 * std::min(query_.budget, kUnlimitedFilterBudget / 2);
     if (!uses_value_lists_) {
       const double count = unfiltered_mass_ / std::max(local_share_, 1 / kMinListRatio);
       query_.min_list_count = std::max(query_.min_list_count, static_cast<size_t>(count));
     }
-    // The ConvergenceCheck cannot detect a shortfall in fewer lists.
-    if (AvoidsNearestLists() || uses_value_lists_) {
+    // EstimateMissRates cannot detect a shortfall in fewer lists.
+    if (!IsBudgetReliable() || uses_value_lists_) {
       query_.min_list_count = std::max(query_.min_list_count, GetMinSampleSize(*routing_.promise));
     }
   }
@@ -123,12 +134,8 @@ bool FilteredRanking::AvoidsNearestLists() const {
   return local_share_ < kMinLocalShareRatio * GetRowShare();
 }
 
-bool FilteredRanking::MayExcludeNeighborhood() const {
-  return query_.filter->IsFragmented() || (HasSeveralRanges() && AvoidsNearestLists());
-}
-
 bool FilteredRanking::IsCalibrated() const {
-  return !MayExcludeNeighborhood() &&
+  return !query_.filter->IsFragmented() && !(HasSeveralRanges() && AvoidsNearestLists()) &&
          IsWithinCalibration(routing_.probe_model->proto(), *query_.filter, uses_value_lists_,
                              query_.probe_k, features_);
 }
@@ -139,8 +146,42 @@ bool FilteredRanking::MayLeaveOnlyDistantRows() const {
          (query_.filter->IsFragmented() && local_share_ < kMaxShareForValueLists);
 }
 
+double FilteredRanking::GetToleratedMissRatio(size_t k) const {
+  // The recall of value lists has a long tail, of which calibration sees only a few queries.
+  return k >= kTailRuleMinK && uses_value_lists_ ? 1 : kToleratedMissRatio;
+}
+
+double FilteredRanking::GetUnreadListRatio() const {
+  if (!is_complete_ || lists_.empty()) return 1;
+  return static_cast<double>(lists_.size()) / static_cast<double>(GetLists(budget()).size()) - 1;
+}
+
+FilteredRanking::ShareErrors FilteredRanking::CompareShares(
+    std::span<const ShardTask> scans) const {
+  absl::flat_hash_map<ListId, float> measured_shares;
+  for (const ShardTask& scan : scans) {
+    for (size_t i = 0; i < scan.lists.size(); ++i) {
+      measured_shares[scan.lists[i]] = scan.statistics.measured_shares[i];
+    }
+  }
+  const size_t list_count = GetLists(budget()).size();
+  if (list_count == 0) return {};
+  const size_t near_count = std::min(kNearestListCount, list_count);
+  double confirmed_mass = 0;
+  double near_mass = 0;
+  for (size_t i = 0; i < list_count; ++i) {
+    const float share = measured_shares[lists_[i].id];
+    confirmed_mass += std::min(share, eligible_lists_[i].share);
+    if (i < near_count) near_mass += share;
+  }
+  return {.lacks_matches = confirmed_mass < kMinConfirmedShare * masses_[list_count - 1],
+          .lacks_near_matches =
+              HasSeveralRanges() &&
+              near_mass < kMinConfirmedShare * GetRowShare() * static_cast<double>(near_count)};
+}
+
 bool FilteredRanking::RaiseListCount(size_t min_list_count) {
-  query_.min_list_count = min_list_count;
+  query_.min_list_count = std::max(query_.min_list_count, min_list_count);
   return WidenForBudget();
 }
 
@@ -198,9 +239,7 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
     masses_.push_back(GetTotalMass() + shares[rank]);
     eligible_row_count += double{shares[rank]} * candidates[rank].primary_count;
   }
-  is_complete_ = uses_value_lists_ ? ranking.groups().size() < GetOptions().group_count
-                                   : ranking.groups().size() == routing_.router->group_count() &&
-                                         candidates.size() < GetOptions().candidate_limit;
+  is_complete_ = ranking.IsComplete();
   needs_all_lists_ =
       is_complete_ && !uses_value_lists_ && eligible_row_count < 1.5 * query_.probe_k + 32;
 }

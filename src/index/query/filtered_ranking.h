@@ -40,27 +40,36 @@ class FilteredRanking {
   size_t width() const { return width_; }
 
   // `ranking` has merged its candidates, of which the unfiltered query would read
-  // `unfiltered_list_count`. Returns whether the lists are chosen.
-  bool AddRanking(ListRanking& ranking, size_t unfiltered_list_count);
+  // `unfiltered_list_count`. The mean of the sample does not cover a query with `is_outlier`, so it
+  // gets twice the budget. Returns whether the lists are chosen.
+  bool AddRanking(ListRanking& ranking, size_t unfiltered_list_count, bool is_outlier);
 
   // The rest is valid once the lists are chosen.
   uint32_t budget() const { return query_.budget; }
   const FilterFeatures& features() const { return features_; }
   bool uses_value_lists() const { return uses_value_lists_; }
-  bool is_complete() const { return is_complete_; }
-  std::span<const EligibleList> eligible_lists() const { return eligible_lists_; }
   // The share of all rows that the filter accepts, if its conditions are independent.
   double GetRowShare() const;
-  // Whether the filter accepts several ranges of an attribute.
-  bool HasSeveralRanges() const;
   // Whether the query's nearest lists have far fewer matches than the average list.
   bool AvoidsNearestLists() const;
-  // Whether the filter may have been chosen to exclude the values near the query.
-  bool MayExcludeNeighborhood() const;
-  // Whether calibration has measured filters like this one.
-  bool IsCalibrated() const;
+  // Whether calibration has shown that the budget suffices for queries and filters like these.
+  bool IsBudgetReliable() const { return !is_outlier_ && IsCalibrated() && !AvoidsNearestLists(); }
+  // If so, the multiple of the allowed miss rate at which an estimate overrules it.
+  double GetToleratedMissRatio(size_t k) const;
   // Whether the results may be farther from the query than any that calibration has measured.
   bool MayLeaveOnlyDistantRows() const;
+  // See MissEstimateInputs::unread_list_ratio.
+  double GetUnreadListRatio() const;
+
+  struct ShareErrors {
+    // The lists have clearly fewer matches than their estimated shares.
+    bool lacks_matches = false;
+    // The filter has several ranges, and its first lists have few matches. It probably excludes
+    // the values near the query.
+    bool lacks_near_matches = false;
+  };
+  // `scans` are finished.
+  ShareErrors CompareShares(std::span<const ShardTask> scans) const;
 
   // Returns whether the lists are still chosen. If not, continue to rank.
   bool RaiseListCount(size_t min_list_count);
@@ -75,6 +84,10 @@ class FilteredRanking {
   }
 
  private:
+  // Whether the filter accepts several ranges of an attribute.
+  bool HasSeveralRanges() const;
+  // Whether calibration has measured filters like this one.
+  bool IsCalibrated() const;
   void OrderLists(ListRanking& ranking);
   double ComputeLocalShare() const;
   // The mass that a ranking needs if a query reads `mass`.
@@ -91,6 +104,7 @@ class FilteredRanking {
   Query query_;
   size_t width_ = 0;
   bool uses_value_lists_ = false;
+  bool is_outlier_ = false;
   // 0 before the first ranking.
   double unfiltered_mass_ = 0;
   // The eligible share of the lists that the unfiltered query reads.

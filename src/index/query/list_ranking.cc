@@ -15,15 +15,26 @@ constexpr double kMinScoredShare = 0.5;
 // A query reads lists from about one in this many of its groups.
 constexpr size_t kCandidatesPerReadGroup = 3;
 
-ShardCover FindValueGroups(const RoutingData& routing, std::span<const float> query,
-                           const ShardList& homes, size_t group_count, uint32_t value_group,
-                           std::vector<ScoredGroup>& groups) {
-  groups.clear();
-  for (const uint32_t partition : routing.router->FindPartitions(query, group_count)) {
-    groups.push_back({.id = {partition, routing.router->GetGroupCount(partition) + value_group}});
+// Returns the shards to ask, and replaces `groups` with those that they hold, best first.
+ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                               const ShardList& homes, const RankingOptions& options,
+                               std::vector<ScoredGroup>& groups) {
+  const Router& router = *routing.router;
+  const ShardMap& map = *routing.shard_map;
+  if (options.value_group) {
+    groups.clear();
+    for (const uint32_t partition : router.FindPartitions(query, options.group_count)) {
+      groups.push_back({.id = {partition, router.GetGroupCount(partition) + *options.value_group}});
+    }
+  } else {
+    router.FindGroups(query, options.group_count, options.min_primary_count, groups);
   }
-  if (routing.shard_map->shard_count() == 1) return {.homes = homes};
-  return routing.shard_map->FindCover(homes, groups, SkipLimits());
+  if (map.shard_count() == 1) return {.homes = homes};
+  const bool is_exhaustive = groups.size() == router.group_count();
+  ShardCover cover =
+      map.FindCover(homes, groups, is_exhaustive ? SkipLimits() : options.skip_limits);
+  std::erase_if(groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id); });
+  return cover;
 }
 
 }  // namespace
@@ -39,25 +50,12 @@ RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& 
           .precise_group = static_cast<uint32_t>(value_group_count)};
 }
 
-ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
-                               const ShardList& homes, size_t group_count, size_t min_primary_count,
-                               std::vector<ScoredGroup>& groups) {
-  const ShardMap& map = *routing.shard_map;
-  routing.router->FindGroups(query, group_count, min_primary_count, groups);
-  if (map.shard_count() == 1) return {.homes = homes};
-  const bool is_exhaustive = groups.size() == routing.router->group_count();
-  ShardCover cover =
-      map.FindCover(homes, groups, is_exhaustive ? SkipLimits() : routing.skip_limits);
-  std::erase_if(groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id); });
-  return cover;
-}
-
 void ListRanking::Start(const RoutingData& routing, std::span<const float> query,
                         const ShardList& homes, const RankingOptions& options) {
-  cover_ = options.value_group ? FindValueGroups(routing, query, homes, options.group_count,
-                                                 *options.value_group, groups_)
-                               : FindCandidateGroups(routing, query, homes, options.group_count,
-                                                     options.min_primary_count, groups_);
+  cover_ = FindCandidateGroups(routing, query, homes, options, groups_);
+  has_all_groups_ = groups_.size() == (options.value_group ? routing.router->partition_count()
+                                                           : routing.router->group_count());
+  candidates_.clear();
   const uint64_t total_weight = CreateTasks(*routing.shard_map);
   scored_task_count_ = 0;
   for (uint64_t weight = 0; const ShardTask& task : tasks_.tasks()) {
@@ -86,6 +84,14 @@ uint64_t ListRanking::CreateTasks(const ShardMap& map) {
     return std::tuple(task.is_home, task.weight, task.shard);
   });
   return total_weight;
+}
+
+bool ListRanking::IsComplete() const {
+  size_t count = 0;
+  for (const ShardTask& task : tasks_.tasks().first(scored_task_count_)) {
+    count += task.candidates.size();
+  }
+  return has_all_groups_ && std::max(count, candidates_.size()) < candidate_limit_;
 }
 
 void ListRanking::RemoveIneligibleLists() {

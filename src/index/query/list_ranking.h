@@ -32,17 +32,13 @@ struct RoutingData {
 // The result points into both arguments, and lacks the router, the probe model and the shard map.
 RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& codec);
 
-// Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
-// with those that these shards hold, best first. A search that reaches every group skips none.
-ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
-                               const ShardList& homes, size_t group_count, size_t min_primary_count,
-                               std::vector<ScoredGroup>& groups);
-
 struct RankingOptions {
   // See Router::FindGroups.
   size_t group_count = 0;
   size_t min_primary_count = 0;
   size_t candidate_limit = 0;
+  // A search that reaches every group skips none.
+  SkipLimits skip_limits;
   // Allows the lists of the main shards, usually the home alone, to stand for those of all. The
   // other shards are then deferred: they are not asked for scores, and later read every list that
   // is as good as the last one chosen. That saves a round trip; see journal/query-protocol.md.
@@ -68,6 +64,9 @@ class ListRanking {
     return tasks_.tasks().subspan(scored_task_count_);
   }
 
+  // Whether the scored tasks, and the deferred ones, have every list of their kind.
+  bool IsComplete() const;
+
   // Optional, before MergeCandidates: removes the lists whose eligible share is 0.
   void RemoveIneligibleLists();
   void MergeCandidates();
@@ -91,6 +90,7 @@ class ListRanking {
   ShardTaskVector tasks_;
   size_t scored_task_count_ = 0;
   size_t candidate_limit_ = 0;
+  bool has_all_groups_ = false;
   std::vector<ScoredList> candidates_;
   std::vector<ScoredList> buffer_;
 };

@@ -23,16 +23,17 @@ absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(
   StartPlan(fixed_model, {.vector = query, .k = 1});
   for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query, *task));
   plan_.Advance();
-  return std::vector(plan_.candidates().begin(), plan_.candidates().end());
+  const std::span<const ScoredList> candidates = plan_.planner().ranking().candidates();
+  return std::vector(candidates.begin(), candidates.end());
 }
 
 absl::StatusOr<const FilteredRanking*> LocalSearcher::RankFilteredLists(const ProbeModel& model,
                                                                         const QuerySpec& query) {
   for (StartPlan(model, query); plan_.step() == QueryPlan::Step::kScoreGroups; plan_.Advance()) {
-    if (plan_.ExceedsRankingLimit()) return nullptr;
+    if (plan_.planner().ExceedsRankingLimit()) return nullptr;
     for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query.vector, *task));
   }
-  return &plan_.filtered_ranking();
+  return &plan_.planner().filtered_ranking();
 }
 
 absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
@@ -55,7 +56,7 @@ void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
 
 absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query) {
   for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
-    if (plan_.ExceedsRankingLimit()) return LocalAnswer{.is_refused = true};
+    if (plan_.planner().ExceedsRankingLimit()) return LocalAnswer{.is_refused = true};
     scans_.resize(std::max(scans_.size(), plan_.tasks().size()));
     for (size_t i = 0; i < plan_.tasks().size(); ++i) {
       ShardTask& task = *plan_.tasks()[i];
@@ -68,7 +69,8 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
                      .distances = plan_.answer().distances,
                      .scanned_list_count = plan_.scanned_list_count(),
                      .scan_step_count = plan_.scan_step_count(),
-                     .excluded_count = plan_.answer().excluded_count};
+                     .excluded_count = plan_.answer().excluded_count,
+                     .is_below_target = plan_.IsBelowTarget()};
 }
 
 absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {
@@ -100,7 +102,7 @@ absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableS
   }
   scan.lists = task.lists;
   scan.scanner.Finish(task.result);
-  if (task.filter != nullptr) {
+  if (task.NeedsStatistics()) {
     scan.scanner.ComputeStatistics(task.lists, task.result, task.statistics);
   }
   return absl::OkStatus();

@@ -37,8 +37,10 @@ struct LocalAnswer {
   size_t scan_step_count = 0;
   // The excluded and denied ids that precede the last result.
   size_t excluded_count = 0;
-  // See QueryPlan::ExceedsRankingLimit. The answer is then empty.
+  // See ListPlanner::ExceedsRankingLimit. The answer is then empty.
   bool is_refused = false;
+  // See QueryPlan::IsBelowTarget.
+  bool is_below_target = false;
 };
 
 // Not thread-safe; use one per thread. Errors are those of the source.
@@ -63,7 +65,7 @@ class LocalSearcher {
   const Codec& codec() const { return codec_; }
 
   // The result of FindNearestGroups for the query of the last Search or FindCandidates.
-  std::span<const ScoredGroup> nearest_groups() const { return plan_.nearest_groups(); }
+  std::span<const ScoredGroup> nearest_groups() const { return plan_.planner().nearest_groups(); }
 
   // The second half: answers from exactly `lists`, a non-empty prefix of the candidates.
   absl::StatusOr<LocalAnswer> SearchLists(const QuerySpec& query,

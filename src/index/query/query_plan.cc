@@ -1,370 +1,154 @@
 #include "index/query/query_plan.h"
 
 #include <algorithm>
-#include <bit>
+#include <cmath>
 #include <limits>
 #include <utility>
 
 #include <absl/log/check.h>
 
-#include "index/attributes/code_filter.h"
-#include "index/query/precision_check.h"
-#include "index/query/query_anchors.h"
+#include "index/query/displacement.h"
 
 namespace flashvec {
 namespace {
 
-// One denied id among this many results lowers recall by less than the margin of calibration, and
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
+// One removed id among this many results lowers recall by less than the margin of calibration, and
 // causes no additional reads.
-constexpr size_t kResultsPerToleratedDenial = 50;
+constexpr size_t kResultsPerToleratedRemoval = 50;
+// The first batch has the lists for all excluded ids if they raise the probe k by at most this
+// factor. Otherwise it shows how many of them displace a result.
+constexpr double kMaxUnconfirmedProbeRatio = 1.5;
+// One removed id among this many results needs more lists, but neither checks nor a repeated scan.
+constexpr size_t kResultsPerAppendedRemoval = 4;
+// Results cost far less than another batch, so a repeated scan has room for this many times the
+// removed ids that the last one found.
+constexpr size_t kSpareResultFactor = 16;
 
-// For the list count of a query with SampleCoverage::kSparse, within the limit of the model.
-constexpr size_t kSparseListFactor = 4;
-
-// No other queries average out the misses of a frequent one under its filter. It reads the lists of
-// twice its k, and of this multiple of GetMinSampleSize unless that is far above the range of k.
-constexpr size_t kFrequentSampleFactor = 8;
-constexpr size_t kMaxFrequentRangeFactor = 4;
-
-// An easy query may skip at most twice the manifest's `home_skipped_share`.
-constexpr double kMinSkipDifficulty = 0.5;
-
-size_t DoubleResultCount(size_t count) {
-  return count < kMaxScanResultCount ? std::min(2 * count, kMaxScanResultCount) : 2 * count;
-}
-
-// The denied ids that the shards' limits allow for among the k nearest: twice their expected
-// number, plus slack for takedowns of similar items.
-size_t EstimateDeniedResults(const QuerySpec& query, uint64_t vector_count) {
-  const size_t k = query.k;
-  const uint64_t expected_count = k * query.denied_count / std::max<uint64_t>(vector_count, 1);
-  return std::min<uint64_t>(query.denied_count,
-                            2 * std::min<uint64_t>(expected_count, k) + k / 50 + 8);
-}
+constexpr double kMinListGrowth = 2;
+constexpr double kMaxListGrowth = 8;
+// Shares of the allowed miss rate. A query changes to the precise lists if the codes take more than
+// the first, and reads no further lists for less than the second.
+constexpr double kMaxCodeMissShare = 0.6;
+constexpr double kMinUnreadMissShare = 0.15;
+// The misses of the codes grow with the depth, and exceed their share at about this ratio.
+constexpr double kMaxCodeDepthRatio = 6;
+// The first precise lists hold this many times the rows up to the last result. They are small and
+// have no copies, so the estimate also needs more of them than GetMinSampleSize.
+constexpr size_t kPreciseRowsPerResult = 8;
+constexpr size_t kMinPreciseSampleFactor = 8;
 
 }  // namespace
 
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   Reset(routing, std::move(query));
-  has_fixed_lists_ = query_.fixed_probe_k.has_value();
   const ProbeModel& model = *routing.probe_model;
-  FindNearestGroups(*routing.router, query_.vector, nearest_groups_);
+  state_.has_fixed_lists = query_.fixed_probe_k.has_value();
   duplicate_rule_ =
       UsesFormat2Rules(model.proto()) ? DuplicateRule::kSmallest : DuplicateRule::kMean;
-  difficulty_ = model.PredictDifficulty(nearest_groups_);
-  anchor_distance_ = ComputeAffinities(model.proto().anchors(), routing.router->metric(),
-                                       query_.vector, affinities_);
 
-  budget_.probe_k =
-      query_.fixed_probe_k.value_or(model.GetProbeK(query_.k, budget_.excluded_count));
-  may_be_outlier_ = !has_fixed_lists_;
-  sample_coverage_.reset();
-  budget_.result_count = std::max(budget_.result_count, model.GetMinResultCount(budget_.probe_k));
-  if (query_.filter != nullptr) RaiseFilterBudget();
-
-  SkipLimits& skip_limits = routing_.skip_limits;
-  skip_limits.max_skipped_share *= model.GetSkipScale(budget_.probe_k);
-  skip_limits.home_skipped_share *= model.GetSkipScale(budget_.probe_k);
-  // More lists make up for the groups that an easy query skips, but not for those of a hard one.
-  skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
-
-  auto [homes, region] = routing.shard_map->LocateQuery(query_.vector, nearest_groups_, query_.k);
-  region_ = region;
-  if (query_.is_shard_local) std::ranges::partition(homes, query_.is_shard_local);
-  PlanScoring(homes);
-  if (query_.filter != nullptr && query_.filter->IsUnsatisfiable()) PlanScans({});
+  const size_t k = state_.base_k;
+  const size_t excluded_count = eligibility_.exclude_ids().size();
+  if (static_cast<double>(model.GetProbeK(k, excluded_count)) <=
+      kMaxUnconfirmedProbeRatio * std::max<double>(k, routing.promise->min_k())) {
+    state_.planned_removed_count = excluded_count;
+  }
+  const bool needs_all_rows =
+      k >= routing.vector_count && query_.filter == nullptr && !state_.has_fixed_lists;
+  planner_.Start(
+      routing_, query_,
+      {.probe_k = query_.fixed_probe_k.value_or(model.GetProbeK(k, state_.planned_removed_count)),
+       .row_count = k + state_.planned_removed_count,
+       .min_list_count = needs_all_rows ? routing.vector_count : 0});
+  ContinuePlan();
 }
 
 void QueryPlan::StartWithLists(const RoutingData& routing, QuerySpec query,
                                std::span<const ScoredList> lists) {
   CHECK(!lists.empty());
   Reset(routing, std::move(query));
-  has_fixed_lists_ = true;
-  PlanScans(lists);
-}
-
-void QueryPlan::Advance() {
-  CHECK(step_ != Step::kDone);
-  if (step_ == Step::kScoreGroups) {
-    if (uses_precise_lists_) return PlanPreciseScans();
-    ranking_.MergeCandidates();
-    ChooseStepAfterScoring();
-  } else {
-    MergeResults();
-    ChooseStepAfterScan();
-  }
+  state_.has_fixed_lists = true;
+  state_.result_count = query_.k + state_.spare_result_count;
+  StartScans(lists);
 }
 
 void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   routing_ = routing;
   query_ = std::move(query);
-  exclude_ids_.clear();
-  exclude_ids_.insert(query_.exclude_ids.begin(), query_.exclude_ids.end());
-  budget_ = {.excluded_count = exclude_ids_.size(),
-             .result_count = query_.k + exclude_ids_.size() + (query_.own_id ? 1 : 0) +
-                             EstimateDeniedResults(query_, routing.vector_count),
-             .filter_budget = query_.fixed_filter_budget};
-  answer_.ids.clear();
-  answer_.distances.clear();
-  ClearScans();
-  repetition_check_ = {};
-  needs_convergence_check_ = false;
-  has_distant_filter_ = false;
-  estimates_errors_ = false;
-  is_unsampled_ = false;
-  is_frequent_ = false;
-  uses_precise_lists_ = false;
-  code_miss_rate_ = 0;
-  scanned_list_count_ = 0;
-  scan_step_count_ = 0;
+  eligibility_.Reset(query_);
+  scans_.Clear();
+  written_task_ = {.max_distance = -kInfinity};
+  const size_t k = query_.k;
+  state_ = {.base_k = k, .tolerated_removed_count = k / kResultsPerToleratedRemoval};
+  // Twice the expected denied results, plus slack for takedowns of similar items.
+  const size_t expected_count = k * query_.denied_count / std::max<size_t>(routing.vector_count, 1);
+  const size_t denied_count = 2 * std::min(expected_count, k) + state_.tolerated_removed_count + 8;
+  state_.spare_result_count =
+      eligibility_.exclude_ids().size() + (query_.own_id ? 1 : 0) +
+      std::min(query_.denied_count + query_.writes.hidden_count, denied_count);
+  if (query_.writes.hidden_count > 0) AllowForHiddenRows();
 }
 
-// The ConvergenceCheck needs this many results and lists.
-void QueryPlan::RaiseFilterBudget() {
-  const size_t sample_size = GetMinSampleSize(*routing_.promise);
-  const size_t checked_count = std::max(
-      sample_size, query_.k + (routing_.precise_codec != nullptr ? kMatchRateResultCount : 0));
-  budget_.result_count += checked_count - query_.k;
-  if (query_.filter->IsFragmented()) {
-    budget_.probe_k = std::max(budget_.probe_k, sample_size);
-    budget_.min_filtered_list_count = sample_size;
+// Assumes that they are evenly scattered. The scans show any further ones, as they do denied ids.
+void QueryPlan::AllowForHiddenRows() {
+  const auto k = static_cast<double>(query_.k);
+  const auto row_count = static_cast<double>(routing_.vector_count);
+  const double visible_count =
+      std::max(row_count / kMaxListGrowth, row_count - query_.writes.hidden_count);
+  const double live_count = std::min(row_count, visible_count + query_.writes.written_count);
+  const double hidden_result_count = k * (row_count / visible_count - 1);
+  const double margin = 3 * std::sqrt(hidden_result_count * (1 + row_count / live_count));
+  state_.base_k = std::llround(k * row_count / live_count);
+  state_.tolerated_removed_count += std::llround(margin);
+  state_.spare_result_count += std::llround(hidden_result_count + 2 * margin);
+}
+
+void QueryPlan::Advance() {
+  CHECK(step_ != Step::kDone);
+  if (step_ == Step::kScoreGroups) {
+    planner_.AddScores();
+    return ContinuePlan();
   }
-  is_frequent_ =
-      query_.fixed_filter_budget == 0 && IsFrequentQuery(routing_.probe_model->proto().anchors(),
-                                                         routing_.router->metric(), query_.vector);
-  if (is_frequent_) {
-    const size_t min_probe_k =
-        std::min(kFrequentSampleFactor * sample_size,
-                 kMaxFrequentRangeFactor * routing_.probe_model->GetMaxKnotK());
-    budget_.probe_k = std::max(2 * budget_.probe_k, min_probe_k);
+  if (step_ == Step::kScanLists) ++state_.scan_step_count;
+  for (const ShardTask* task : pending_tasks_) state_.scanned_list_count += task->lists.size();
+  EvaluateScans();
+}
+
+void QueryPlan::ContinuePlan() {
+  if (planner_.is_ranking()) return EnterStep(Step::kScoreGroups, planner_.tasks());
+  if (!state_.has_fixed_lists && !planner_.lists().empty()) {
+    state_.checks = std::max(state_.checks, FindChecksOfPlan(planner_, query_));
+    state_.measures_scans |= scans_.tasks().empty() && (state_.checks == Checks::kListsAndCodes ||
+                                                        MayHideDisplacement(planner_, query_));
   }
+  const size_t probe_k = query_.fixed_probe_k.value_or(routing_.probe_model->GetProbeK(
+      state_.base_k, std::max(eligibility_.exclude_ids().size(), state_.planned_removed_count)));
+  state_.result_count =
+      std::min(kMaxScanResultCount, std::max(GetScanSampleSize() + state_.spare_result_count,
+                                             routing_.probe_model->GetMinResultCount(probe_k)));
+  StartScans(planner_.lists());
 }
 
-void QueryPlan::PlanScoring(const ShardList& homes) {
-  if (uses_precise_lists_) {
-    return StartRanking(homes, {.group_count = budget_.min_group_count,
-                                .candidate_limit = budget_.min_list_count,
-                                .value_group = routing_.precise_group});
-  }
-  const ProbeModel& model = *routing_.probe_model;
-  const RankingOptions options = {
-      .group_count = is_unsampled_
-                         ? model.GetGroupCount(/*k=*/1, difficulty_) + budget_.min_list_count
-                         : std::max(budget_.min_group_count,
-                                    model.GetGroupCount(budget_.probe_k, difficulty_)),
-      .min_primary_count = std::max(budget_.min_primary_count, query_.k + budget_.excluded_count),
-      .candidate_limit =
-          budget_.min_primary_count > 0
-              ? std::numeric_limits<uint32_t>::max()
-              : std::max(budget_.min_list_count, model.GetCandidateLimit(budget_.probe_k)),
-      .may_defer_shards = model.proto().uses_score_threshold() && budget_.min_primary_count == 0 &&
-                          budget_.min_list_count == 0 &&
-                          (scan_step_count_ == 0 || HasManyDeniedResults())};
-  if (query_.filter == nullptr) return StartRanking(homes, options);
-  // The groups that a home lacks may have all eligible rows.
-  routing_.skip_limits = {};
-  filtered_ranking_.Start(routing_, {.filter = query_.filter,
-                                     .probe_k = budget_.probe_k,
-                                     .group_count = options.group_count,
-                                     .budget = budget_.filter_budget,
-                                     .min_list_count = budget_.min_filtered_list_count});
-  StartRanking(homes, filtered_ranking_.GetOptions());
+size_t QueryPlan::GetScanSampleSize() const {
+  const pb::RecallPromise& promise = *routing_.promise;
+  if (state_.measures_scans) return GetSampleSize(promise, query_.k) + kFurtherResultCount;
+  if (query_.filter == nullptr && state_.checks == Checks::kNone) return query_.k;
+  return std::max(query_.k + kFurtherResultCount, GetMinSampleSize(promise));
 }
 
-void QueryPlan::StartRanking(const ShardList& homes, const RankingOptions& options) {
-  ranking_.Start(routing_, query_.vector, homes, options);
-  EnterStep(Step::kScoreGroups, ranking_.tasks());
-}
-
-void QueryPlan::ChooseStepAfterScoring() {
-  if (!sample_coverage_.has_value() && ApplySampleCoverage()) return PlanScoring(homes());
-  if (query_.filter == nullptr) {
-    if (RaiseProbeKOfOutlier()) return PlanScoring(homes());
-    PlanScans(candidates().first(CountListsToScan()));
-  } else {
-    PlanFilteredStep(filtered_ranking_.AddRanking(ranking_, CountListsToScan()));
-  }
-}
-
-void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
-  if (!are_lists_chosen) return StartRanking(homes(), filtered_ranking_.GetOptions());
-  if (scans_.tasks().empty() && !estimates_errors_ && NeedsFilterErrors()) {
-    EnableFilterErrors();
-  }
-  convergence_check_.AddLists(filtered_ranking_);
-  PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
-}
-
-// Many lists are equidistant from such a query, so their scores hardly predict its neighbors.
-bool QueryPlan::IsAtClusterCenter() const {
-  const pb::ProbeModel& model = routing_.probe_model->proto();
-  const double min_ratio = model.sample_bounds().min_center_distance_ratio();
-  return min_ratio > 0 &&
-         ComputeCenterDistanceRatio(model.anchors(), routing_.router->metric(), query_.vector,
-                                    affinities_, anchor_distance_) < min_ratio;
-}
-
-bool QueryPlan::ApplySampleCoverage() {
-  sample_coverage_ = IsAtClusterCenter()
-                         ? SampleCoverage::kNone
-                         : routing_.probe_model->GetSampleCoverage(anchor_distance_, candidates());
-  // A filter has its own ConvergenceCheck.
-  if (has_fixed_lists_ || query_.filter != nullptr) return false;
-  if (sample_coverage_ == SampleCoverage::kDense) return false;
-  if (sample_coverage_ == SampleCoverage::kSparse && !ReachesCandidateLimit()) {
-    budget_.sparse_list_count =
-        std::min(kSparseListFactor * CountListsToScan(), candidates().size());
-    return false;
-  }
-  budget_.min_list_count = std::bit_ceil(CountListsToScan());
-  budget_.result_count = std::max(
-      budget_.result_count, DoubleResultCount(GetPrecisionSampleSize(std::max(
-                                                  query_.k, GetMinCheckedK(*routing_.promise))) +
-                                              exclude_ids_.size()));
-  routing_.skip_limits = {};
-  is_unsampled_ = true;
-  needs_convergence_check_ = true;
-  // The codes suffice within the outer bounds, and errors would cost an ordinary query its
-  // deadline.
-  estimates_errors_ = routing_.has_distance_errors && sample_coverage_ == SampleCoverage::kNone;
-  return true;
-}
-
-// Tests every knot up to the probe k, so that a larger k never reads fewer lists.
-bool QueryPlan::ReachesCandidateLimit() const {
-  const ProbeModel& model = *routing_.probe_model;
-  const size_t max_k = std::max<size_t>(budget_.probe_k, model.proto().knots(0).k());
-  return std::ranges::any_of(model.proto().knots(), [&](const pb::ProbeKnot& knot) {
-    return knot.k() <= max_k && model.CountLists(knot.k(), candidates(), affinities_) >=
-                                    model.GetCandidateLimit(knot.k());
-  });
-}
-
-bool QueryPlan::RaiseProbeKOfOutlier() {
-  if (!std::exchange(may_be_outlier_, false) || is_unsampled_ || candidates().empty()) return false;
-  const double factor =
-      routing_.probe_model->GetOutlierFactor(budget_.probe_k, candidates()[0].score);
-  budget_.probe_k = static_cast<size_t>(factor * static_cast<double>(budget_.probe_k));
-  return factor > 1;
-}
-
-size_t QueryPlan::CountListsToScan() const {
-  const ProbeModel& model = *routing_.probe_model;
-  const std::span<const ScoredList> lists = candidates();
-  const size_t model_limit = std::min(lists.size(), model.GetCandidateLimit(budget_.probe_k));
-  size_t count = 0;
-  for (size_t primary_count = 0;
-       primary_count < budget_.min_primary_count && count < lists.size();) {
-    primary_count += lists[count++].primary_count;
-  }
-  if (is_unsampled_) return std::max(count, std::min(budget_.min_list_count, lists.size()));
-  count = std::max(count, std::min(budget_.discarded_list_count, lists.size()));
-  return std::max(
-      {count, std::min(std::max(budget_.min_list_count, budget_.sparse_list_count), lists.size()),
-       model.CountLists(budget_.probe_k, lists.first(model_limit), affinities_)});
-}
-
-void QueryPlan::PlanPreciseScans() {
-  size_t list_count = 0;
-  for (const ShardTask& task : ranking_.tasks()) list_count += task.candidates.size();
-  has_all_precise_lists_ =
-      groups().size() < budget_.min_group_count && list_count < budget_.min_list_count;
-  if (query_.filter != nullptr) ranking_.RemoveIneligibleLists();
-  ranking_.MergeCandidates();
-  PlanScans(candidates());
-}
-
-void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
+void QueryPlan::StartScans(std::span<const ScoredList> lists) {
   const size_t finished_count = scans_.tasks().size();
-  scans_.AddLists(lists, budget_.result_count);
-  for (const ShardTask& task : ranking_.deferred_tasks()) {
-    scans_.AddGroups(task, ranking_.GetThreshold(lists.size()), budget_.result_count);
+  if (state_.checks == Checks::kLists && query_.filter == nullptr) {
+    // Scans without statistics show the late results only if the early lists have their own.
+    scans_.AddLists(lists.first(lists.size() / 2), state_.result_count);
+  }
+  scans_.AddLists(lists, state_.result_count);
+  for (const ShardTask& task : planner_.ranking().deferred_tasks()) {
+    scans_.AddGroups(task, planner_.ranking().GetThreshold(lists.size()), state_.result_count);
   }
   EnterStep(Step::kScanLists, scans_.tasks().subspan(finished_count));
-  if (pending_tasks_.empty()) CheckConvergence();
-}
-
-void QueryPlan::MergeResults() {
-  ++scan_step_count_;
-  for (const ShardTask* task : pending_tasks_) scanned_list_count_ += task->lists.size();
-  MergeScans(query_.k, answer_);
-}
-
-void QueryPlan::MergeScans(size_t k, MergedResult& merged) {
-  bool has_own_id = false;
-  const auto is_excluded = [&](uint64_t id) {
-    has_own_id |= id == query_.own_id;
-    return id == query_.own_id || exclude_ids_.contains(id) ||
-           (query_.denied_count > 0 && query_.is_denied(id));
-  };
-  const bool has_exclusions = query_.own_id || !exclude_ids_.empty() || query_.denied_count > 0;
-  scans_.MergeResults(k, has_exclusions ? IdPredicate(is_excluded) : std::nullopt, duplicate_rule_,
-                      merged);
-  if (has_own_id) --merged.excluded_count;
-}
-
-void QueryPlan::ChooseStepAfterScan() {
-  const size_t k = query_.k;
-  const size_t needed_result_count = k + answer_.excluded_count;
-  const bool needs_more_results = needed_result_count > budget_.result_count;
-  if (!needs_more_results && !answer_.unproven_shards.empty()) return RaiseUnprovenLimits();
-
-  const bool is_short = !uses_precise_lists_ && answer_.ids.size() < k && !HasScannedAllRows();
-  const bool needs_more_lists =
-      !uses_precise_lists_ && !repetition_check_.has_scans() &&
-      answer_.excluded_count > budget_.excluded_count + k / kResultsPerToleratedDenial;
-  if (has_fixed_lists_ || !(needs_more_results || is_short || needs_more_lists)) {
-    return CheckConvergence();
-  }
-  if (answer_.excluded_count > budget_.excluded_count) {
-    budget_.excluded_count = answer_.excluded_count;
-    budget_.probe_k =
-        std::max(budget_.probe_k, routing_.probe_model->GetProbeK(k, answer_.excluded_count));
-  }
-  if (needs_more_results) budget_.result_count = DoubleResultCount(needed_result_count);
-  if (query_.filter != nullptr && is_short) {
-    budget_.filter_budget =
-        std::min<uint64_t>(uint64_t{4} * filtered_ranking_.budget(), kUnlimitedFilterBudget);
-  }
-  if (needs_more_results || is_short) DiscardScans();
-  // Allows deferred shards again. The plan terminates, since `excluded_count` has grown.
-  if (!is_short && needs_more_lists && HasManyDeniedResults()) budget_.min_primary_count = 0;
-  PlanScoring(homes());
-}
-
-// The lists must then be chosen as for a request with that many exclusions, which calibration has
-// measured with deferred shards. Those scan their lists again.
-bool QueryPlan::HasManyDeniedResults() const {
-  return budget_.excluded_count > exclude_ids_.size() + query_.k / 4;
-}
-
-bool QueryPlan::HasScannedAllRows() const {
-  if (uses_precise_lists_) return has_all_precise_lists_;
-  return query_.filter != nullptr ? filtered_ranking_.IsExhaustive(filtered_ranking_.budget())
-                                  : scans_.primary_count() >= routing_.vector_count;
-}
-
-void QueryPlan::RaiseUnprovenLimits() {
-  pending_tasks_.clear();
-  for (const size_t index : answer_.unproven_shards) {
-    ShardTask& task = scans_.tasks()[index];
-    task.limit = std::max(budget_.result_count, DoubleResultCount(task.limit));
-    pending_tasks_.push_back(&task);
-  }
-}
-
-void QueryPlan::ClearScans() {
-  scans_.Clear();
-  convergence_check_.Clear();
-}
-
-// The next scans hold `result_count` primaries. They cannot be short unless that count is too low,
-// which at least doubles it, so the plan terminates.
-void QueryPlan::DiscardScans() {
-  if (query_.filter == nullptr) budget_.discarded_list_count = scans_.CountLists();
-  ClearScans();
-  budget_.min_primary_count = budget_.result_count;
-  routing_.skip_limits = {};
+  if (pending_tasks_.empty()) EvaluateScans();
 }
 
 void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
@@ -372,18 +156,226 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
   pending_tasks_.clear();
   for (ShardTask& task : tasks) {
     task.filter = query_.filter;
-    task.estimates_errors = estimates_errors_;
+    task.estimates_errors = state_.measures_scans;
     pending_tasks_.push_back(&task);
   }
 }
 
+void QueryPlan::MergeScans(size_t k, MergedResult& merged) {
+  bool has_own_id = false;
+  const auto is_removed = [&](uint64_t id) {
+    has_own_id |= id == query_.own_id;
+    return eligibility_.RemovesId(id);
+  };
+  const bool removes_ids = query_.own_id || eligibility_.GetMaxRemovedCount() > 0;
+  scans_.MergeResults(k, removes_ids ? IdPredicate(is_removed) : std::nullopt, duplicate_rule_,
+                      written_task_.rows, merged);
+  if (has_own_id) --merged.excluded_count;
+}
+
+void QueryPlan::EvaluateScans() {
+  MergeScans(query_.k, answer_);
+  if (query_.writes.written_count > 0 && StartWrittenRowSearch()) return;
+  if (!answer_.unproven_shards.empty() &&
+      std::min(query_.k + answer_.excluded_count, kMaxScanResultCount) <= state_.result_count) {
+    return RaiseUnprovenLimits();
+  }
+  ListDemand demand = planner_.demand();
+  if (state_.has_fixed_lists || !PlanNextBatch(demand)) return FinishAnswer();
+  // A deferred shard would scan its earlier lists again.
+  demand.may_defer_shards = scans_.tasks().empty();
+  planner_.Replan(demand);
+  ContinuePlan();
+}
+
+bool QueryPlan::StartWrittenRowSearch() {
+  // Written rows usually complete an answer that their hidden predecessors have made short.
+  const bool may_be_complete =
+      answer_.ids.size() == query_.k || (!answer_.ids.empty() && !answer_.unproven_shards.empty() &&
+                                         written_task_.max_distance == -kInfinity);
+  const float max_distance = may_be_complete ? answer_.distances.back() : kInfinity;
+  if (max_distance <= written_task_.max_distance) return false;
+  written_task_ = {routing_.distance_origin, max_distance};
+  EnterStep(Step::kSearchWrittenRows, {});
+  return true;
+}
+
+// The limit of a shard is only its expected share of the results.
+void QueryPlan::RaiseUnprovenLimits() {
+  EnterStep(Step::kScanLists, {});
+  for (const size_t index : answer_.unproven_shards) {
+    ShardTask& task = scans_.tasks()[index];
+    task.limit = task.limit < kMaxScanResultCount
+                     ? std::min(std::max(2 * task.limit, state_.result_count), kMaxScanResultCount)
+                     : 2 * task.limit;
+    pending_tasks_.push_back(&task);
+  }
+}
+
+bool QueryPlan::PlanNextBatch(ListDemand& demand) {
+  const size_t k = query_.k;
+  const bool is_short = answer_.ids.size() < k;
+  if (planner_.is_exhaustive() && answer_.unproven_shards.empty() &&
+      (is_short || scans_.tasks().empty())) {
+    return false;
+  }
+  const bool has_new_probe_k = PlanForRemovedIds(demand);
+  const bool has_few_removed_ids = answer_.excluded_count <= k / kResultsPerAppendedRemoval;
+  if (state_.checks == Checks::kNone && query_.filter == nullptr && has_few_removed_ids &&
+      !is_short && answer_.unproven_shards.empty()) {
+    return has_new_probe_k;
+  }
+
+  MergedResult sample;
+  MergeScans(std::max(GetScanSampleSize(), GetSampleSize(*routing_.promise, k)), sample);
+  const ScannedQuery scanned = {routing_, query_, planner_, scans_.tasks(), answer_, sample};
+  const double depth_ratio = EstimateDepthRatio(scanned);
+  state_.checks = std::max(state_.checks, FindChecksOfScans(scanned, depth_ratio));
+
+  const bool lacks_results =
+      !answer_.unproven_shards.empty() ||
+      (state_.checks != Checks::kNone && !sample.unproven_shards.empty() &&
+       sample.excluded_count > state_.spare_result_count + kFurtherResultCount / 2 &&
+       state_.result_count < kMaxScanResultCount);
+  bool lacks_measurements = state_.checks == Checks::kListsAndCodes && !state_.measures_scans &&
+                            (routing_.has_distance_errors || query_.filter == nullptr);
+  if (depth_ratio > kMaxCodeDepthRatio && CanUsePreciseLists() && !state_.measures_scans) {
+    SwitchToPreciseLists(demand);
+  } else if (is_short || lacks_results || has_new_probe_k) {
+    if (lacks_measurements) GrowLists(kMinListGrowth, demand);
+    if (!lacks_results && !has_new_probe_k) {
+      GrowLists(kMinListGrowth * k / (answer_.ids.size() + 1), demand);
+    }
+  } else if (lacks_measurements) {
+    // Only a filtered scan always reports the lists of its results.
+    if (query_.filter == nullptr || !PlanForMisses(sample, demand)) {
+      GrowLists(kMinListGrowth, demand);
+    }
+  } else {
+    if (!PlanForMisses(sample, demand)) return false;
+    // Further lists often show a displacement, which would otherwise take a third batch.
+    lacks_measurements = query_.filter != nullptr && !state_.measures_scans;
+  }
+  state_.measures_scans |= lacks_measurements;
+  // Calibration has measured one scan with deferred shards. It averages the copies of a row better
+  // than two scans do, which matters the more ids are removed.
+  const bool needs_one_scan =
+      (lacks_measurements || has_new_probe_k) &&
+      (!planner_.ranking().deferred_tasks().empty() ||
+       (routing_.has_distance_errors && (lacks_measurements || answer_.excluded_count > k)));
+  if (lacks_results || needs_one_scan) scans_.Clear();
+  const size_t spare_count =
+      (lacks_results || is_short ? kSpareResultFactor : 2) * sample.excluded_count;
+  state_.spare_result_count =
+      std::max(state_.spare_result_count,
+               std::min(spare_count, eligibility_.GetMaxRemovedCount()) + kFurtherResultCount);
+  return true;
+}
+
+// Plans the lists that calibration has measured for a request that excludes the removed ids. A
+// query that checks everything relies on its estimate instead.
+bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
+  const size_t expected_count = answer_.written_count + state_.base_k - query_.k;
+  const size_t count = answer_.excluded_count - std::min(answer_.excluded_count, expected_count);
+  if (count <= state_.planned_removed_count + state_.tolerated_removed_count) return false;
+  // The more of the results are removed, the more removed ids the unread lists probably hold.
+  const size_t predicted_count = count +
+                                 count * count / GetSampleSize(*routing_.promise, query_.k) +
+                                 std::llround(std::sqrt(count));
+  state_.planned_removed_count =
+      std::min({predicted_count, std::max(2 * count, eligibility_.exclude_ids().size()),
+                eligibility_.GetMaxRemovedCount()});
+  if (demand.uses_precise_lists ||
+      (state_.checks == Checks::kListsAndCodes && answer_.ids.size() == query_.k)) {
+    return false;
+  }
+  demand.row_count = state_.base_k + state_.planned_removed_count;
+  const size_t probe_k =
+      routing_.probe_model->GetProbeK(state_.base_k, state_.planned_removed_count);
+  return std::exchange(demand.probe_k, std::max(demand.probe_k, probe_k)) < probe_k;
+}
+
+bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
+  const pb::RecallPromise& promise = *routing_.promise;
+  const double allowed_rate = GetAllowedMissRate(promise);
+  MissEstimateInputs inputs = {promise, scans_.tasks(), sample, eligibility_.exclude_ids(),
+                               query_.k};
+  // See ListPlanner::RaiseOutlierDemand.
+  const bool doubles_lists = planner_.doubles_lists();
+  if (doubles_lists) inputs.min_k = std::clamp<size_t>(promise.min_k(), 1, query_.k);
+  double max_rate = allowed_rate;
+  if (planner_.UsesFilteredRanking()) {
+    inputs.unread_list_ratio = planner_.filtered_ranking().GetUnreadListRatio();
+  }
+  if (state_.checks == Checks::kNone) {
+    if (query_.filter == nullptr) return false;
+    // No sample covers all filters, so a clear shortfall overrules calibration.
+    inputs.standard_error_count = 2;
+    max_rate *= planner_.filtered_ranking().GetToleratedMissRatio(query_.k);
+  } else if (state_.scan_step_count == 1 && FindChecksOfPlan(planner_, query_) == Checks::kNone) {
+    // FindChecksOfScans has many false positives, and calibration has chosen these lists.
+    inputs.standard_error_count = 1;
+  }
+  if (planner_.is_exhaustive()) inputs.unread_list_ratio = 0;
+  inputs.checks_codes = state_.checks == Checks::kListsAndCodes;
+  const MissRates rates = EstimateMissRates(inputs);
+  if (rates.GetTotal() <= max_rate) {
+    const bool has_too_few_lists = state_.checks != Checks::kNone && !planner_.is_exhaustive() &&
+                                   scans_.CountLists() < GetMinSampleSize(promise);
+    if (has_too_few_lists) GrowLists(kMinListGrowth, demand);
+    return has_too_few_lists;
+  }
+
+  state_.checks = std::max(state_.checks, Checks::kLists);
+  if (rates.misranked_codes > kMaxCodeMissShare * allowed_rate && CanUsePreciseLists()) {
+    SwitchToPreciseLists(demand);
+    return true;
+  }
+  const double max_unread_rate =
+      std::max(allowed_rate - rates.misranked_codes, kMinUnreadMissShare * allowed_rate);
+  if (rates.unread_lists <= max_unread_rate) {
+    inputs.min_k = query_.k;
+    state_.miss_rates = EstimateMissRates(inputs);
+    return false;
+  }
+  // The margins make a further batch rare.
+  inputs.standard_error_count = -1;
+  GrowLists(doubles_lists
+                ? kMinListGrowth
+                : EstimateListGrowth(EstimateMissRates(inputs).unread_lists, max_unread_rate / 3),
+            demand);
+  return true;
+}
+
+void QueryPlan::GrowLists(double factor, ListDemand& demand) const {
+  // The scans may have a few lists that the last ranking lacks, and those of deferred shards.
+  const size_t planned_count = planner_.demand().min_list_count;
+  const size_t count = planned_count > 0 ? std::max(planned_count, planner_.lists().size())
+                                         : std::max<size_t>(scans_.CountLists(), 1);
+  demand.min_list_count = std::llround(std::clamp(factor, kMinListGrowth, kMaxListGrowth) * count);
+  if (state_.checks == Checks::kNone) return;
+  demand.min_list_count = std::max(demand.min_list_count, GetMinSampleSize(*routing_.promise));
+}
+
+void QueryPlan::SwitchToPreciseLists(ListDemand& demand) {
+  GrowLists(kMinListGrowth, demand);
+  const size_t row_count = kPreciseRowsPerResult * (query_.k + state_.planned_removed_count);
+  demand.min_list_count =
+      std::max({demand.min_list_count, row_count / routing_.precise_codec->list_capacity(),
+                kMinPreciseSampleFactor * GetMinSampleSize(*routing_.promise)});
+  demand.uses_precise_lists = true;
+  scans_.Clear();
+  routing_.distance_origin = routing_.precise_codec->GetDistanceOrigin();
+  written_task_ = {.max_distance = -kInfinity};
+}
+
 void QueryPlan::FinishAnswer() {
-  step_ = Step::kDone;
+  EnterStep(Step::kDone, {});
   if (routing_.distance_origin.empty()) return;
   const float offset = ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
   for (float& distance : answer_.distances) distance += offset;
   // Calibration takes a prefix of such an answer for the answer to a smaller k.
-  if (has_fixed_lists_) return;
+  if (state_.has_fixed_lists) return;
   // Rounding makes some distinct distances equal.
   const std::span<const float> distances = answer_.distances;
   for (size_t begin = 0, end = 0; begin < distances.size(); begin = end) {

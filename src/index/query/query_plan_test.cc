@@ -10,13 +10,18 @@
 namespace flashvec {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::ElementsAre;
 using ::testing::ElementsAreArray;
+using ::testing::Ge;
+using ::testing::Le;
+using ::testing::Pair;
 
 // On a line, partition p is at p and has one group with one list, whose ids start at p * kListSize.
 // An id is also its distance. The query is at 0.
-constexpr uint32_t kPartitionCount = 64;
+constexpr uint32_t kPartitionCount = 256;
 constexpr uint32_t kListSize = 100;
+constexpr size_t kRowCount = size_t{kPartitionCount} * kListSize;
 constexpr std::array kQuery = {0.F};
 
 Router CreateRouter() {
@@ -96,13 +101,14 @@ class QueryPlanTest : public ::testing::Test {
     if (edit_model_) edit_model_(proto);
     const ProbeModel model = ProbeModel::FromProto(proto).value();
     query.vector = kQuery;
-    RoutingData routing{&router_, &model, &shard_map_, kPartitionCount * kListSize};
+    RoutingData routing{&router_, &model, &shard_map_, kRowCount};
     routing.promise = &promise_;
     routing.has_distance_errors = has_distance_errors_;
     plan_.Start(routing, query);
     std::vector<size_t> task_counts;
     for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
       task_counts.push_back(plan_.tasks().size());
+      if (plan_.step() == QueryPlan::Step::kSearchWrittenRows) SearchWrittenRows(query.k);
       for (ShardTask* task : plan_.tasks()) {
         (plan_.step() == QueryPlan::Step::kScoreGroups ? ScoreTask : ScanTask)(*task);
         if (edit_scan_ && plan_.step() == QueryPlan::Step::kScanLists) edit_scan_(*task);
@@ -111,12 +117,20 @@ class QueryPlanTest : public ::testing::Test {
     return task_counts;
   }
 
+  void SearchWrittenRows(size_t k) {
+    WrittenRowTask& task = plan_.written_task();
+    for (const Neighbor& row : written_rows_) {
+      if (row.distance <= task.max_distance && task.rows.size() < k) task.rows.push_back(row);
+    }
+  }
+
   const Router router_ = CreateRouter();
   ShardMap shard_map_ = CreateDisjointShards();
   pb::RecallPromise promise_;
   bool has_distance_errors_ = false;
   std::function<void(pb::ProbeModel&)> edit_model_;
   std::function<void(ShardTask&)> edit_scan_;
+  std::vector<Neighbor> written_rows_;
   QueryPlan plan_;
 };
 
@@ -124,8 +138,7 @@ TEST_F(QueryPlanTest, OrdersByIdTheDistancesThatTheOriginMakesEqual) {
   const ProbeModel model = ProbeModel::CreateFixed(/*group_count=*/1, /*list_count=*/1);
   const std::array query = {1.F};
   const std::array origin = {-0x1p24F};
-  plan_.Start({&router_, &model, &shard_map_, kPartitionCount * kListSize, {}, origin},
-              {.vector = query, .k = 3});
+  plan_.Start({&router_, &model, &shard_map_, kRowCount, {}, origin}, {.vector = query, .k = 3});
   for (ShardTask* task : plan_.tasks()) ScoreTask(*task);
   plan_.Advance();
   plan_.tasks().front()->result = {.ids = {9, 8, 7}, .distances = {0.25, 0.5, 4}};
@@ -192,8 +205,8 @@ TEST_F(QueryPlanTest, ReadsOnlyAdditionalListsForExpectedDenials) {
   EXPECT_EQ(plan_.answer().ids.back(), 499);
   EXPECT_EQ(plan_.answer().excluded_count, 50);
   EXPECT_EQ(plan_.scan_step_count(), 2);
-  // The probe k grows by three times the 50 denied ids.
-  EXPECT_EQ(plan_.scanned_list_count(), 13);
+  // The probe k grows by three times the 50 denied ids and their margin.
+  EXPECT_EQ(plan_.scanned_list_count(), 14);
 }
 
 TEST_F(QueryPlanTest, DefersShardsForManyDenialsAsForExclusions) {
@@ -210,13 +223,13 @@ TEST_F(QueryPlanTest, ARepeatedScanHasAtLeastTheListsOfTheDiscardedOne) {
   std::map<size_t, size_t> list_counts_by_step;
   edit_scan_ = [&](ShardTask& task) {
     // The deferred shard selects more lists than the model counts.
-    if (plan_.scan_step_count() == 0 && !task.is_home) task.lists.resize(20, task.lists.back());
+    if (!task.groups.empty()) task.lists.resize(20, task.lists.back());
     list_counts_by_step[plan_.scan_step_count()] += task.lists.size();
   };
   RunPlan(/*list_count=*/8,
-          {.k = 200, .denied_count = 40, .is_denied = [](uint64_t id) { return id < 40; }},
+          {.k = 200, .denied_count = 400, .is_denied = [](uint64_t id) { return id < 400; }},
           /*uses_threshold=*/true);
-  EXPECT_EQ(plan_.answer().ids, MakeIdRange(40, 200));
+  EXPECT_EQ(plan_.answer().ids, MakeIdRange(400, 200));
   ASSERT_GT(list_counts_by_step.size(), 1);
   EXPECT_GE(list_counts_by_step.rbegin()->second, list_counts_by_step[0]);
 }
@@ -233,22 +246,79 @@ TEST_F(QueryPlanTest, ASparseQueryChecksItsResultsIfTheModelLimitsItsLists) {
   promise_.set_target(0.9);
   has_distance_errors_ = true;
   edit_scan_ = [](const ShardTask& task) { EXPECT_FALSE(task.estimates_errors); };
-  for (const uint32_t candidate_limit : {16, 4}) {
-    edit_model_ = [&](pb::ProbeModel& model) {
+  const auto run_plan = [&](uint32_t candidate_limit) {
+    edit_model_ = [=](pb::ProbeModel& model) {
       model.mutable_knots(0)->set_feature_list_count(candidate_limit);
       pb::SampleBounds& bounds = *model.mutable_sample_bounds();
       bounds.mutable_inner_limits()->set_max_best_list_score(-1);
       bounds.mutable_outer_limits()->set_max_anchor_distance(HUGE_VAL);
     };
     RunPlan(/*list_count=*/4, {.k = 50});
-    EXPECT_EQ(plan_.scan_step_count(), candidate_limit == 16 ? 1 : 2);
-    EXPECT_EQ(plan_.scanned_list_count(), candidate_limit == 16 ? 16 : 8);
+    return std::pair(plan_.scan_step_count(), plan_.scanned_list_count());
+  };
+  EXPECT_THAT(run_plan(/*candidate_limit=*/16), Pair(1, 16));
+  EXPECT_THAT(run_plan(/*candidate_limit=*/4), Pair(1, 64));
+  // A third of the results are only in the second half of those lists.
+  edit_scan_ = [](ShardTask& task) {
+    if (task.lists.front().partition == 32) std::fill_n(task.result.distances.begin(), 16, 0);
+  };
+  EXPECT_THAT(run_plan(/*candidate_limit=*/4), Pair(2, 128));
+}
+
+TEST_F(QueryPlanTest, ExcludedIdsCostOnlyTheResultsThatTheyDisplace) {
+  promise_.set_max_excluded_ids(10'000);
+  std::vector<uint64_t> excluded_ids = MakeIdRange(100'000, 10'000);
+  RunPlan(/*list_count=*/10, {.k = 400, .exclude_ids = excluded_ids});
+  EXPECT_EQ(plan_.scanned_list_count(), 10);
+  std::iota(excluded_ids.begin(), excluded_ids.begin() + 200, 0);
+  RunPlan(/*list_count=*/10, {.k = 400, .exclude_ids = excluded_ids});
+  EXPECT_EQ(plan_.answer().ids, MakeIdRange(200, 400));
+  EXPECT_EQ(plan_.scan_step_count(), 2);
+  // The model gives 25 lists for 200 excluded ids.
+  EXPECT_THAT(plan_.scanned_list_count(), AllOf(Ge(25), Le(32)));
+}
+
+TEST_F(QueryPlanTest, ScatteredDeletionsGetTheirListsInTheFirstBatch) {
+  const auto is_hidden = [](uint64_t id) { return id % 2 == 0; };
+  RunPlan(/*list_count=*/10, {.k = 400, .writes = {kRowCount / 2, is_hidden}});
+  EXPECT_EQ(plan_.answer().ids.back(), 799);
+  EXPECT_EQ(plan_.scan_step_count(), 1);
+  EXPECT_EQ(plan_.scanned_list_count(), 20);
+}
+
+TEST_F(QueryPlanTest, RewrittenRowsKeepTheirOwnDistancesAndNeedNoFurtherLists) {
+  for (const uint64_t period : {1, 2, 10}) {
+    written_rows_.clear();
+    for (uint64_t id = 0; id < kRowCount; id += period) {
+      written_rows_.push_back({static_cast<float>(id) + 0.5F, id});
+    }
+    const auto is_hidden = [period](uint64_t id) { return id % period == 0; };
+    const size_t count = written_rows_.size();
+    RunPlan(/*list_count=*/10, {.k = 400, .writes = {count, is_hidden, count}});
+    EXPECT_EQ(plan_.answer().ids, MakeIdRange(0, 400));
+    EXPECT_EQ(plan_.answer().distances[10], 10.5);
+    EXPECT_EQ(plan_.scanned_list_count(), 10);
+  }
+}
+
+TEST_F(QueryPlanTest, ADisplacedAnswerIsBelowTheTargetOnlyIfItsErrorsHideItsOrder) {
+  promise_.set_target(0.9);
+  has_distance_errors_ = true;
+  for (const float error : {1.F, 100.F}) {
+    edit_scan_ = [error](ShardTask& task) {
+      if (task.estimates_errors) task.result.errors = {error};
+    };
+    RunPlan(/*list_count=*/2,
+            {.k = 50, .denied_count = 500, .is_denied = [](uint64_t id) { return id < 500; }});
+    EXPECT_EQ(plan_.answer().ids, MakeIdRange(500, 50));
+    EXPECT_EQ(plan_.IsBelowTarget(), error == 100);
   }
 }
 
 TEST_F(QueryPlanTest, ReturnsAllIdsIfKIsLarger) {
-  RunPlan(/*list_count=*/2, {.k = 10'000}, /*uses_threshold=*/true);
-  EXPECT_EQ(plan_.answer().ids, MakeIdRange(0, size_t{kPartitionCount} * kListSize));
+  RunPlan(/*list_count=*/2, {.k = 2 * kRowCount}, /*uses_threshold=*/true);
+  EXPECT_EQ(plan_.answer().ids, MakeIdRange(0, kRowCount));
+  EXPECT_EQ(plan_.scan_step_count(), 1);
 }
 
 }  // namespace

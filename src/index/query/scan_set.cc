@@ -7,11 +7,6 @@
 
 namespace flashvec {
 
-void ScanSet::Clear() {
-  tasks_.Clear();
-  primary_count_ = 0;
-}
-
 size_t ScanSet::CountLists() const {
   size_t count = 0;
   for (const ShardTask& task : tasks()) count += task.lists.size();
@@ -31,6 +26,7 @@ void ScanSet::AddLists(std::span<const ScoredList> lists, size_t result_count) {
 
   const size_t first_index = tasks_.size();
   uint64_t total_weight = 0;
+  auto list_count = static_cast<uint32_t>(scanned_lists_.size());
   for (size_t rank = 0; const ScoredList& list : new_lists_) {
     const uint64_t weight = GetRankWeight(rank++, new_lists_.size());
     total_weight += weight;
@@ -39,7 +35,7 @@ void ScanSet::AddLists(std::span<const ScoredList> lists, size_t result_count) {
     if (!task.lists.empty() && task.lists.back() == list.id) continue;
     task.lists.push_back(list.id);
     task.weight += weight;
-    primary_count_ += list.primary_count;
+    task.list_ranks.push_back(list_count++);
   }
   for (ShardTask& task : tasks().subspan(first_index)) {
     task.limit = ComputeShardLimit(result_count, task.weight, total_weight);
@@ -55,12 +51,12 @@ void ScanSet::AddGroups(const ShardTask& scoring_task, ScoreThreshold threshold,
 }
 
 void ScanSet::MergeResults(size_t k, IdPredicate is_excluded, DuplicateRule rule,
-                           MergedResult& merged) {
+                           std::span<const Neighbor> written_rows, MergedResult& merged) {
   results_.clear();
   for (const ShardTask& task : tasks()) {
     results_.push_back(ShardResultView::FromResult(task.result));
   }
-  MergeShardResults(results_, k, is_excluded, merged, rule);
+  MergeShardResults(results_, k, is_excluded, merged, rule, written_rows);
 }
 
 }  // namespace flashvec

@@ -20,10 +20,7 @@ class ScanSet {
   std::span<const ShardTask> tasks() const { return tasks_.tasks(); }
   size_t CountLists() const;
 
-  // Of the lists of AddLists. The scans hold at least this many distinct ids.
-  uint64_t primary_count() const { return primary_count_; }
-
-  void Clear();
+  void Clear() { tasks_.Clear(); }
 
   // Adds one scan for each shard, of those of the ascending `lists` that no scan has yet.
   void AddLists(std::span<const ScoredList> lists, size_t result_count);
@@ -32,11 +29,11 @@ class ScanSet {
   void AddGroups(const ShardTask& scoring_task, ScoreThreshold threshold, size_t result_count);
 
   // Calls MergeShardResults with the results of tasks().
-  void MergeResults(size_t k, IdPredicate is_excluded, DuplicateRule rule, MergedResult& merged);
+  void MergeResults(size_t k, IdPredicate is_excluded, DuplicateRule rule,
+                    std::span<const Neighbor> written_rows, MergedResult& merged);
 
  private:
   ShardTaskVector tasks_;
-  uint64_t primary_count_ = 0;
 
   // Buffers.
   std::vector<ListId> scanned_lists_;

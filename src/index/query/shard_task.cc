@@ -66,6 +66,7 @@ ShardTask& ShardTaskVector::FindOrAddTask(CoverPart part, size_t first_index) {
   task.is_home = part.is_home;
   task.groups.clear();
   task.lists.clear();
+  task.list_ranks.clear();
   task.weight = 0;
   task.limit = 0;
   task.threshold.reset();

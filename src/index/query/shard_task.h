@@ -52,7 +52,9 @@ struct ShardTask {
   // Step::kScanLists: `result` = the nearest `limit` ids of `lists`, from a ShardScanner.
   std::vector<ListId> lists;
   ShardResult result;
-  // See ShardScanner::Reset.
+  // For each of `lists`, its position among all lists of the query. Empty with a `threshold`.
+  std::vector<uint32_t> list_ranks;
+  // See ShardScanner::Reset. The scan then also sets `statistics`.
   bool estimates_errors = false;
 
   size_t limit = 0;

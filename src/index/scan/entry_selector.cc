@@ -1,6 +1,7 @@
 #include "index/scan/entry_selector.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -30,6 +31,8 @@ constexpr size_t kPrefetchDistanceLists = 4;
 // A larger result has only a sample of its errors, so that it fits in a message.
 constexpr size_t kMaxErrorCount = 32'768;
 
+constexpr size_t kHashBitsPerId = 32;
+
 constexpr size_t kMinChunkSize = 16384;
 constexpr size_t kMaxIdleChunkCount = 256;
 thread_local std::vector<std::vector<float>> idle_chunks;
@@ -51,7 +54,6 @@ void EntrySelector::Reset(size_t id_bits) {
   }
   lists_.clear();
   sample_.clear();
-  errors_ = std::vector<float>();
 }
 
 size_t EntrySelector::GetStoredSize(size_t entry_count) const {
@@ -75,14 +77,12 @@ float* EntrySelector::ReserveDistances(size_t entry_count) {
   return free_space_.data();
 }
 
-void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids,
-                            std::span<const float> errors) {
+void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids) {
   const std::span distances = free_space_.first(RoundUp(entry_count, kMaxLaneCount));
   std::ranges::fill(distances.subspan(entry_count), kInfinity);
   for (size_t i = 0; i < distances.size(); i += kSampleStride) sample_.push_back(distances[i]);
   std::memcpy(&free_space_[distances.size()], packed_ids, GetPackedIdBytes(entry_count, id_bits_));
-  lists_.push_back({packed_list_id, distances, entry_count, errors_.size()});
-  errors_.insert(errors_.end(), errors.begin(), errors.end());
+  lists_.push_back({packed_list_id, distances, entry_count, lists_.size(), entry_count_});
   entry_count_ += entry_count;
   const size_t size = GetStoredSize(entry_count);
   free_space_ = free_space_.subspan(size);
@@ -91,6 +91,11 @@ void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const c
 }
 
 void EntrySelector::Select(size_t limit, ShardResult& result) {
+  CopyAverager& averager = AverageNearestEntries(limit);
+  SelectNearest({averager.ids(), averager.ComputeMeans()}, limit, result);
+}
+
+CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
   // Floating-point sums then do not depend on the order in which reads completed.
   std::ranges::sort(lists_, {}, &StoredList::packed_list_id);
   // The threshold must lie beyond the limit-th id by more than the estimates' errors. Otherwise the
@@ -112,21 +117,28 @@ void EntrySelector::Select(size_t limit, ShardResult& result) {
     if (id_count >= target_id_count) break;
     entry_count *= 1.05 * target_id_count / id_count;
   }
-  if (!errors_.empty()) return SelectByWeightedMeans(limit, result);
-  SelectNearest({averager.ids(), averager.ComputeMeans()}, limit, result);
+  return averager;
 }
 
-void EntrySelector::SelectByWeightedMeans(size_t limit, ShardResult& result) const {
-  WeightedAverager averager(std::min(2 * limit, entry_count_));
-  for (const bool adds_ids : {true, false}) {
-    for (const auto& [list_id, distances, entry_count, first_error_index] : lists_) {
-      const auto* packed_ids = reinterpret_cast<const char*>(distances.data() + distances.size());
-      for (size_t i = 0; i < entry_count; ++i) {
-        if ((distances[i] <= max_selected_distance_) != adds_ids) continue;
-        const uint64_t id = ReadPackedId(packed_ids, id_bits_, i);
-        if (adds_ids || averager.ContainsId(id)) {
-          averager.AddEstimate(id, distances[i], errors_[first_error_index + i]);
-        }
+void EntrySelector::SelectByWeightedMeans(size_t limit, ErrorEstimator estimate_error,
+                                          ShardResult& result) {
+  const std::span<const uint64_t> ids = AverageNearestEntries(limit).ids();
+  WeightedAverager averager(ids.size());
+  // Few entries have one of `ids`, and testing a bit costs far less than a failed lookup.
+  std::vector<bool> has_hash(std::bit_ceil(kHashBitsPerId * (ids.size() + 1)));
+  const int shift = std::countl_zero(has_hash.size() - 1);
+  for (const uint64_t id : ids) {
+    has_hash[id * kIdHashFactor >> shift] = true;
+    averager.AddId(id);
+  }
+  for (const auto& [list_id, distances, entry_count, list_index, first_entry_index] : lists_) {
+    const auto* packed_ids = reinterpret_cast<const char*>(distances.data() + distances.size());
+    for (size_t i = 0; i < entry_count; ++i) {
+      const uint64_t id = ReadPackedId(packed_ids, id_bits_, i);
+      if (!has_hash[id * kIdHashFactor >> shift]) continue;
+      if (const std::optional<size_t> index = averager.FindId(id)) {
+        averager.AddEstimate(*index, distances[i],
+                             estimate_error(list_index, first_entry_index + i, distances[i]));
       }
     }
   }

@@ -27,13 +27,18 @@ class EntrySelector {
   float* ReserveDistances(size_t entry_count);
 
   // Adds the list whose distances were just written. They are at most kMaxDistance, or infinite
-  // for an entry to ignore. Either all lists have `errors` or none. With them, Select uses a
-  // WeightedAverager.
-  void AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids,
-               std::span<const float> errors = {});
+  // for an entry to ignore.
+  void AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids);
 
   // Overwrites `result` with the `limit` nearest ids of the lists added since Reset, in order.
   void Select(size_t limit, ShardResult& result);
+
+  // Returns the standard error of an entry. Both indices count from Reset, in the order of
+  // addition.
+  using ErrorEstimator =
+      absl::FunctionRef<float(size_t list_index, size_t entry_index, float distance)>;
+  // Like Select, but with a WeightedAverager of all copies of the nearer ids.
+  void SelectByWeightedMeans(size_t limit, ErrorEstimator estimate_error, ShardResult& result);
 
   // `ids` are the result of the last Select. `lists` include every list that was added.
   void ComputeStatistics(std::span<const ListId> lists, size_t list_capacity,
@@ -55,13 +60,14 @@ class EntrySelector {
     uint64_t packed_list_id;
     std::span<const float> distances;
     size_t entry_count;
-    size_t first_error_index;
+    size_t list_index;
+    size_t first_entry_index;
   };
 
   // Adds the entries with a distance in [min_distance, max_distance] to `averager`.
   void AddEntries(float min_distance, float max_distance, CopyAverager& averager) const;
-  // Averages all copies of the ids that have one up to `max_selected_distance_`.
-  void SelectByWeightedMeans(size_t limit, ShardResult& result) const;
+  // Sets `max_selected_distance_`, and returns the thread's averager with the entries up to it.
+  CopyAverager& AverageNearestEntries(size_t limit);
   // Returns the elements of a chunk that a list of `entry_count` entries occupies.
   size_t GetStoredSize(size_t entry_count) const;
 
@@ -74,7 +80,6 @@ class EntrySelector {
   std::span<float> free_space_;
   // Every kSampleStride-th distance, in any order.
   std::vector<float> sample_;
-  std::vector<float> errors_;
 };
 
 }  // namespace flashvec

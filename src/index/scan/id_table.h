@@ -8,6 +8,9 @@
 
 namespace flashvec {
 
+// The high bits of its product with an id are a hash.
+inline constexpr uint64_t kIdHashFactor = 0x9e3779b97f4a7c15;
+
 // Numbers distinct ids in order of first insertion. A query inserts thousands of ids, of which an
 // unpredictable third are new, so unlike in a general hash map that case is not a branch. The table
 // keeps its memory when it is reset. Not thread-safe.
@@ -46,7 +49,7 @@ class IdTable {
         return content + ((size + 1) & (content >> 63));
       };
       const uint64_t id = stored_ids[size] = ids[i];
-      uint64_t slot = id * 0x9e3779b97f4a7c15 >> shift;
+      uint64_t slot = id * kIdHashFactor >> shift;
       while (stored_ids[get_index(slots[slot])] != id) [[unlikely]] {
         slot = (slot + 1) & slot_mask;
       }

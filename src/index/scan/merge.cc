@@ -63,7 +63,8 @@ ShardResultView SortEntries(std::span<const ShardResultView> results, DuplicateR
     WeightedAverager averager(entry_count);
     for (const ShardResultView& result : results) {
       for (size_t i = 0; i < result.ids.size(); ++i) {
-        averager.AddEstimate(result.ids[i], result.distances[i], result.GetError(i));
+        averager.AddEstimate(averager.AddId(result.ids[i]), result.distances[i],
+                             result.GetError(i));
       }
     }
     averager.SelectNearest(entry_count, FindProvenDistance(results), sorted);
@@ -100,6 +101,23 @@ bool ReachesNeighbor(const ShardResultView& result, Neighbor last) {
   return false;
 }
 
+// Copies the runs between the excluded ids of [begin, end), until `merged` has k ids.
+void AppendEntries(const ShardResultView& entries, size_t begin, size_t end, size_t k,
+                   IdPredicate is_excluded, MergedResult& merged) {
+  while (begin < end && merged.ids.size() < k) {
+    const std::span ids = entries.ids.subspan(begin, std::min(end - begin, k - merged.ids.size()));
+    const auto run_end = is_excluded ? std::ranges::find_if(ids, *is_excluded) : ids.end();
+    const std::span distances = entries.distances.subspan(begin, run_end - ids.begin());
+    merged.ids.insert(merged.ids.end(), ids.begin(), run_end);
+    merged.distances.insert(merged.distances.end(), distances.begin(), distances.end());
+    for (size_t i = 0; !entries.errors.empty() && i < distances.size(); ++i) {
+      merged.errors.push_back(entries.GetError(begin + i));
+    }
+    if (run_end != ids.end()) ++merged.excluded_count;
+    begin += distances.size() + 1;
+  }
+}
+
 }  // namespace
 
 void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result) {
@@ -127,27 +145,29 @@ void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& re
 }
 
 void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPredicate is_excluded,
-                       MergedResult& merged, DuplicateRule rule) {
+                       MergedResult& merged, DuplicateRule rule,
+                       std::span<const Neighbor> written_rows) {
   CHECK_GE(k, 1U);
   const ShardResultView entries = SortEntries(results, rule);
   merged.ids.clear();
   merged.distances.clear();
   merged.errors.clear();
   merged.excluded_count = 0;
-  // Copies the runs between excluded ids.
-  for (size_t begin = 0; begin < entries.ids.size() && merged.ids.size() < k;) {
-    const std::span ids =
-        entries.ids.subspan(begin, std::min(entries.ids.size() - begin, k - merged.ids.size()));
-    const auto run_end = is_excluded ? std::ranges::find_if(ids, *is_excluded) : ids.end();
-    const std::span distances = entries.distances.subspan(begin, run_end - ids.begin());
-    merged.ids.insert(merged.ids.end(), ids.begin(), run_end);
-    merged.distances.insert(merged.distances.end(), distances.begin(), distances.end());
-    for (size_t i = 0; !entries.errors.empty() && i < distances.size(); ++i) {
-      merged.errors.push_back(entries.GetError(begin + i));
+  merged.written_count = 0;
+  size_t end = 0;
+  for (const Neighbor& row : written_rows) {
+    const size_t begin = end;
+    while (end < entries.ids.size() && Neighbor{entries.distances[end], entries.ids[end]} < row) {
+      ++end;
     }
-    if (run_end != ids.end()) ++merged.excluded_count;
-    begin += distances.size() + 1;
+    AppendEntries(entries, begin, end, k, is_excluded, merged);
+    if (merged.ids.size() == k) break;
+    merged.ids.push_back(row.id);
+    merged.distances.push_back(row.distance);
+    if (!entries.errors.empty()) merged.errors.push_back(std::numeric_limits<float>::min());
+    ++merged.written_count;
   }
+  AppendEntries(entries, end, entries.ids.size(), k, is_excluded, merged);
 
   merged.unproven_shards.clear();
   for (size_t shard = 0; shard < results.size(); ++shard) {

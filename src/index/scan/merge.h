@@ -9,6 +9,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "index/types.h"
+
 namespace flashvec {
 
 // The nearest ids that one shard found: distinct, and in no particular order. The arrays are
@@ -33,9 +35,8 @@ struct ScanStatistics {
   // The rejected entries that precede the first result, as the number of results that they would
   // yield at the match rate just after it. About 1 if the filter is independent of the distances.
   float displacement = 0;
-  // For each id of the ShardResult, the distinct rejected rows that precede it. Empty if the index
-  // has no precise lists, the scan estimates errors, or either count exceeds a limit, which is
-  // low if the rejected entries are no nearer than the others.
+  // For each id of the ShardResult, the distinct rejected rows that precede it. Empty if either
+  // count exceeds a limit, which is low if the rejected entries are no nearer than the others.
   std::vector<uint32_t> rejected_counts;
 };
 
@@ -65,6 +66,8 @@ struct MergedResult {
   std::vector<float> errors;
   // The distinct excluded ids that precede the k-th result, or all of them if there is no k-th.
   size_t excluded_count = 0;
+  // The written rows among `ids`.
+  size_t written_count = 0;
   // The indices of the truncated results whose omitted ids could belong to the answer. The answer
   // is final only if this is empty; otherwise scan those shards with a larger limit and merge
   // again.
@@ -84,9 +87,11 @@ enum class DuplicateRule {
 
 // Overwrites `merged`, reusing its capacity. Ids for which `is_excluded` is true are skipped; it is
 // called at most once per id, nearest first. The order of `results` affects only the rounding of
-// means. A single result that is in order is only copied. Thread-safe: scratch memory is
-// thread-local.
+// means. A single result that is in order is only copied. `written_rows` are ascending, exact and
+// eligible, and `is_excluded` must be true for their ids in `results`. Thread-safe: scratch memory
+// is thread-local.
 void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPredicate is_excluded,
-                       MergedResult& merged, DuplicateRule rule = DuplicateRule::kSmallest);
+                       MergedResult& merged, DuplicateRule rule = DuplicateRule::kSmallest,
+                       std::span<const Neighbor> written_rows = {});
 
 }  // namespace flashvec

@@ -78,7 +78,9 @@ struct ShardScanner::State {
   size_t limit = 0;
   const CodeFilter* filter = nullptr;
   bool estimates_errors = false;
-  std::vector<float> errors;  // Of the current list.
+  // If so, for each list and each entry of `selector`, unless the lists are raw.
+  std::vector<ResidualErrorModel> error_models;
+  std::vector<uint32_t> factors;
   EntryFilter entry_filter;
   // With a filter: the other entries of the lists that have an eligible one.
   EntrySelector rejected_entries;
@@ -101,7 +103,8 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
   state_->limit = limit;
   state_->filter = filter;
   state_->estimates_errors = estimates_errors;
-  state_->errors.clear();
+  state_->error_models.clear();
+  state_->factors.clear();
   state_->rejected_entries.Reset(codec.id_bits());
   state_->scorer_codec = nullptr;
   state_->selector.Reset(codec.id_bits());
@@ -116,24 +119,24 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   if (state_->filter != nullptr) {
     entry_count =
         state_->entry_filter.FindEntries(codec, *state_->filter, list.data(), entry_count);
-    if (entry_count == 0) return;
   }
+  if (entry_count == 0) return;
   float* distances = state_->selector.ReserveDistances(header.entry_count);
-  std::vector<float>& errors = state_->errors;
   if (codec.encoding() == kResidualEncoding) {
     if (std::exchange(state_->scorer_codec, &codec) != &codec) {
       state_->residual_scorer.Reset(codec, state_->query);
     }
     state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
     if (state_->estimates_errors) {
-      errors.resize(header.entry_count);
-      if (errors.empty()) return;
-      EstimateResidualErrors(codec, list.data(), state_->residual_scorer.scratch(),
-                             {distances, errors.size()}, errors);
+      state_->error_models.emplace_back(codec, list.data(), state_->residual_scorer.scratch());
+      std::vector<uint32_t>& factors = state_->factors;
+      const size_t first = factors.size();
+      factors.resize(first + header.entry_count);
+      ReadResidualFactors(codec, list.data(), std::span(factors).subspan(first));
       for (size_t i = 0; state_->filter != nullptr && i < entry_count; ++i) {
-        errors[i] = errors[state_->entry_filter.positions()[i]];
+        factors[first + i] = factors[first + state_->entry_filter.positions()[i]];
       }
-      errors.resize(entry_count);
+      factors.resize(first + entry_count);
     }
   } else {
     ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
@@ -148,10 +151,18 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   const char* ids = state_->filter != nullptr
                         ? state_->entry_filter.CompactEntries(codec, list.data(), distances)
                         : list.data() + codec.layout().ids_offset;
-  state_->selector.AddList(header.packed_list_id, entry_count, ids, errors);
+  state_->selector.AddList(header.packed_list_id, entry_count, ids);
 }
 
-void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_->limit, result); }
+void ShardScanner::Finish(ShardResult& result) {
+  if (state_->factors.empty() || state_->factors.size() != state_->selector.entry_count()) {
+    return state_->selector.Select(state_->limit, result);
+  }
+  const auto estimate_error = [this](size_t list_index, size_t entry_index, float distance) {
+    return state_->error_models[list_index].EstimateError(state_->factors[entry_index], distance);
+  };
+  state_->selector.SelectByWeightedMeans(state_->limit, estimate_error, result);
+}
 
 void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
                                      ScanStatistics& statistics) const {
@@ -159,8 +170,7 @@ void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardR
   statistics.displacement = ComputeDisplacement(state_->selector, state_->rejected_entries, result);
   statistics.rejected_counts.clear();
   const float max_distance = state_->selector.max_selected_distance();
-  if (state_->codec->GetPreciseListCodec() == nullptr ||
-      result.ids.size() >
+  if (result.ids.size() >
           (state_->estimates_errors ? kMaxCountedResultCountWithErrors : kMaxCountedResultCount) ||
       !ShouldCountRejectedRows(state_->selector, state_->rejected_entries)) {
     return;
@@ -172,6 +182,8 @@ void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardR
 }
 
 void ShardScanner::ReleaseEntries() {
+  state_->error_models = std::vector<ResidualErrorModel>();
+  state_->factors = std::vector<uint32_t>();
   state_->selector.Reset(/*id_bits=*/0);
   state_->rejected_entries.Reset(/*id_bits=*/0);
 }

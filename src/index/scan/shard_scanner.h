@@ -30,7 +30,7 @@ class ShardScanner {
   // Starts a query for the `limit` >= 1 nearest ids, abandoning any unfinished one. `query` is
   // canonical and is copied. `codec` and the optional `filter`, which the ids must meet, must stay
   // alive until the last Scan or Finish call. With `estimates_errors`, the means of residual codes
-  // are weighted and the result has errors, which takes several times as long.
+  // are weighted and the result has errors, which takes about twice as long.
   void Reset(const Codec& codec, std::span<const float> query, size_t limit,
              const CodeFilter* filter = nullptr, bool estimates_errors = false);
 

@@ -36,32 +36,25 @@ std::optional<ShardTask> CreateTimingScan(const QueryPlan& plan, const Query& qu
                    .filter = task->filter};
 }
 
-// Why a query needs many lists, as the subject of a message, and how to lower their number.
-struct CostCause {
-  std::string subject;
-  std::string_view remedies;
-};
+}  // namespace
 
-CostCause FindCostCause(const QueryPlan& plan, const Query& query) {
+CostCause FindCostCause(const v1::SearchRequest& request, size_t removed_count) {
   // Fewer removed ids hardly change the list count.
-  if (query.filter != nullptr && plan.planned_removed_count() <= query.request.k() / 4) {
+  if (!request.filter().conditions().empty() && removed_count <= request.k() / 4) {
     return {"the filter",
             "lower k, widen the filter, or build with --selective-attribute or from only these "
             "rows"};
   }
-  if (plan.planned_removed_count() == 0) {
+  if (removed_count == 0) {
     return {"the query", "lower k, or recalibrate with queries like this one"};
   }
-  return {
-      absl::StrFormat("after %d denied or excluded ids, the query", plan.planned_removed_count()),
-      "exclude fewer of its nearest ids, or build without the denied rows"};
+  return {absl::StrFormat("after %d denied or excluded ids, the query", removed_count),
+          "exclude fewer of its nearest ids, or build without the denied rows"};
 }
 
-}  // namespace
-
 absl::Status CheckRankingLimit(const QueryPlan& plan, const Query& query) {
-  if (!plan.ExceedsRankingLimit()) return absl::OkStatus();
-  const CostCause cause = FindCostCause(plan, query);
+  if (!plan.planner().ExceedsRankingLimit()) return absl::OkStatus();
+  const CostCause cause = FindCostCause(query.request, plan.planned_removed_count());
   return absl::ResourceExhaustedError(
       absl::StrFormat("%s needs more than the nearest %d lists for the recall target; %s",
                       cause.subject, kMaxRankedListCount, cause.remedies));
@@ -88,7 +81,7 @@ absl::Status CheckFilterCost(const QueryPlan& plan, ScanTimeEstimator& estimator
                              Query& query) {
   const size_t list_bytes = query.pinned.data().codec().list_bytes();
   const bool is_ranking = plan.step() == QueryPlan::Step::kScoreGroups;
-  size_t list_count = is_ranking ? plan.filtered_ranking().width() : 0;
+  size_t list_count = is_ranking ? plan.planner().filtered_ranking().width() : 0;
   // The shards read in parallel.
   for (const ShardTask* task : plan.tasks()) list_count = std::max(list_count, task->lists.size());
   Duration time =
@@ -101,7 +94,7 @@ absl::Status CheckFilterCost(const QueryPlan& plan, ScanTimeEstimator& estimator
     // The nodes that would read the lists also check the deadline.
     if (!query.timing_scan) estimator = {};
   }
-  const CostCause cause = FindCostCause(plan, query);
+  const CostCause cause = FindCostCause(query.request, plan.planned_removed_count());
   return absl::ResourceExhaustedError(absl::StrFormat(
       "%s needs to %s %d lists, or about %.1f ms, but %.1f ms of the timeout remain; raise the "
       "timeout, %s",

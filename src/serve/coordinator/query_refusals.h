@@ -1,6 +1,10 @@
 // The refusals that follow from a query's plan. Each message names the cause and its remedies.
 #pragma once
 
+#include <cstddef>
+#include <string>
+#include <string_view>
+
 #include <absl/status/status.h>
 
 #include "index/query/query_plan.h"
@@ -8,6 +12,15 @@
 #include "serve/shard/scan_time_estimator.h"
 
 namespace flashvec {
+
+// Why a query needs many lists, as the subject of a message, and how to lower their number.
+struct CostCause {
+  std::string subject;
+  std::string_view remedies;
+};
+
+// `removed_count` is QueryPlan::planned_removed_count.
+CostCause FindCostCause(const v1::SearchRequest& request, size_t removed_count);
 
 // Returns RESOURCE_EXHAUSTED if the current step of `plan` would rank too many lists.
 absl::Status CheckRankingLimit(const QueryPlan& plan, const Query& query);

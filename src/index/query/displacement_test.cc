@@ -1,4 +1,4 @@
-#include "index/query/precision_check.h"
+#include "index/query/displacement.h"
 
 #include <cmath>
 #include <vector>
@@ -8,22 +8,15 @@
 namespace flashvec {
 namespace {
 
-TEST(PrecisionCheckTest, AFewDeniedResultsDisplaceASmallKUnlessManyRowsAreDenied) {
-  pb::RecallPromise promise;
-  promise.set_min_k(1000);
-  promise.set_max_excluded_ids(10'000);
-  const auto is_displaced = [&](size_t k, size_t denied_count, double denied_share) {
-    const MergedResult answer{.ids = std::vector<uint64_t>(k), .excluded_count = denied_count};
-    return IsDisplacedBeyondCalibration(promise, k, /*exclude_id_count=*/0, answer, answer,
-                                        denied_share);
-  };
-  EXPECT_TRUE(is_displaced(1, 4, 0.001));
-  EXPECT_FALSE(is_displaced(1, 1, 0.001));
-  EXPECT_FALSE(is_displaced(1, 4, 0.5));
-  EXPECT_FALSE(is_displaced(1000, 10'000, 0.001));
+constexpr double kToleratedDepth = 1.25;
+
+TEST(DisplacementTest, ScatteredRemovalsDoNotCountTowardTheDepth) {
+  const RowCounts answer = {.eligible_count = 1000, .removed_count = 3000};
+  EXPECT_NEAR(EstimateDepth(answer, {.eligible_count = 500}), 4000, 20);
+  EXPECT_LT(EstimateDepth(answer, {.eligible_count = 500, .removed_count = 1500}), 1000);
 }
 
-TEST(PrecisionCheckTest, RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate) {
+TEST(DisplacementTest, RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate) {
   // Each of 100 results follows `period` rejected rows, and result `gap_index` follows `gap` more.
   const auto is_displaced = [](size_t k, uint32_t period, size_t gap_index, uint32_t gap) {
     std::vector<uint32_t> counts;
@@ -31,7 +24,7 @@ TEST(PrecisionCheckTest, RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate) {
     for (uint32_t i = 0; i < 100; ++i) {
       counts.push_back((i + 1) * period + (i >= gap_index ? gap : 0));
     }
-    return IsDisplacedByRejectedRows(counts, k);
+    return EstimateRelativeDepth(counts, k) > kToleratedDepth;
   };
   EXPECT_TRUE(is_displaced(1, 0, 0, 3));
   EXPECT_FALSE(is_displaced(1, 9, 0, 3));
@@ -41,22 +34,22 @@ TEST(PrecisionCheckTest, RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate) {
   EXPECT_FALSE(is_displaced(2, 0, 2, 50));
   EXPECT_TRUE(is_displaced(100, 1, 50, 500));
   EXPECT_TRUE(is_displaced(60, 0, 3, 28));
-  EXPECT_FALSE(IsDisplacedByRejectedRows({}, 1));
+  EXPECT_EQ(EstimateRelativeDepth({}, 1), 0);
 }
 
-TEST(PrecisionCheckTest, ALowMatchRateOfTheLastResultsDoesNotHideTheDisplacementOfALargeK) {
+TEST(DisplacementTest, ALowMatchRateOfTheLastResultsDoesNotHideTheDisplacementOfALargeK) {
   // 3,000 rejected rows precede the results, with one more for every fourth, or every second of the
   // last 40.
-  std::vector<uint32_t> counts(3000 + kMatchRateResultCount);
+  std::vector<uint32_t> counts(3000 + kFurtherResultCount);
   for (uint32_t i = 0; i < counts.size(); ++i) {
     counts[i] = 3000 + i / 4 + (i > 3000 ? (i - 3000) / 4 : 0);
   }
-  EXPECT_TRUE(IsDisplacedByRejectedRows(counts, 3000));
+  EXPECT_GT(EstimateRelativeDepth(counts, 3000), kToleratedDepth);
   for (uint32_t& count : counts) count -= 3000;
-  EXPECT_FALSE(IsDisplacedByRejectedRows(counts, 3000));
+  EXPECT_LT(EstimateRelativeDepth(counts, 3000), kToleratedDepth);
 }
 
-TEST(PrecisionCheckTest, FirstResultsAreDenseOnlyBehindRemovedRows) {
+TEST(DisplacementTest, FirstResultsAreDenseOnlyBehindRemovedRows) {
   std::vector<float> distances(120);
   for (size_t i = 0; i < distances.size(); ++i) distances[i] = std::log(static_cast<float>(i + 1));
   EXPECT_FALSE(HasDenseFirstResults(distances, 1));

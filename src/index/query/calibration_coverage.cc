@@ -1,0 +1,97 @@
+#include "index/query/calibration_coverage.h"
+
+#include <algorithm>
+
+#include "index/query/displacement.h"
+#include "index/recall_promise.h"
+
+namespace flashvec {
+namespace {
+
+// The margin of calibration covers this depth ratio.
+constexpr double kToleratedDepthRatio = 1.25;
+// Among more removed ids, the eligible results are probably copies of rows beyond a removed region.
+constexpr size_t kMaxScatteredIdsPerResult = 4;
+
+// A filter that removes more of the nearest rows lowers the shares of the nearest lists, which
+// FilteredRanking::AvoidsNearestLists detects.
+constexpr double kMaxUndetectedRowCount = 1000;
+// The margin of value lists covers this many displaced results, and k / 2 more.
+constexpr double kToleratedValueListDisplacement = 4;
+
+// The most ids of earlier pages that calibration has excluded at `k`, or at the knot below it.
+size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
+  auto knot = std::ranges::upper_bound(model.knots(), k, {}, &pb::ProbeKnot::k);
+  if (knot != model.knots().begin()) --knot;
+  // The calibration for one previous answer also covers a few pages; see
+  // journal/bug-successive-pages.md.
+  constexpr size_t kMinCoveredPageCount = 4;
+  size_t count = knot->exclusions().empty() || k < knot->k() ? k : kMinCoveredPageCount * k;
+  for (const pb::ExclusionPoint& point : knot->exclusions()) {
+    if (point.excluded_count() > size_t{model.calibrated_page_count()} * knot->k()) break;
+    count = std::max(count, point.excluded_count() * std::min<size_t>(k, knot->k()) / knot->k());
+  }
+  return count;
+}
+
+}  // namespace
+
+Checks FindChecksOfPlan(const ListPlanner& planner, const QuerySpec& query) {
+  if (planner.IsUnsampled() || planner.demand().uses_precise_lists) return Checks::kListsAndCodes;
+  if (query.filter == nullptr) return planner.doubles_lists() ? Checks::kLists : Checks::kNone;
+  const FilteredRanking& ranking = planner.filtered_ranking();
+  if (ranking.MayLeaveOnlyDistantRows() ||
+      (query.k < kTailRuleMinK && ranking.uses_value_lists() && ranking.AvoidsNearestLists())) {
+    return Checks::kListsAndCodes;
+  }
+  return ranking.IsBudgetReliable() ? Checks::kNone : Checks::kLists;
+}
+
+bool MayHideDisplacement(const ListPlanner& planner, const QuerySpec& query) {
+  const FilteredRanking& ranking = planner.filtered_ranking();
+  return planner.UsesFilteredRanking() && ranking.uses_value_lists() &&
+         ranking.GetRowShare() * kMaxUndetectedRowCount >
+             kToleratedValueListDisplacement + static_cast<double>(query.k) / 2;
+}
+
+double EstimateDepthRatio(const ScannedQuery& scanned) {
+  const auto& [routing, query, planner, scans, answer, sample] = scanned;
+  const pb::RecallPromise& promise = *routing.promise;
+  // A written row takes the place of a hidden one.
+  const size_t removed_count =
+      answer.excluded_count - std::min(answer.excluded_count, answer.written_count);
+  const double depth = sample.excluded_count > kMaxScatteredIdsPerResult * sample.ids.size()
+                           ? static_cast<double>(query.k + removed_count)
+                           : EstimateDepth({answer.ids.size(), removed_count},
+                                           {sample.ids.size() - answer.ids.size(),
+                                            sample.excluded_count - answer.excluded_count});
+  // Below the range of k, a request is valid only if the gate has measured its exclusions.
+  const size_t calibrated_count =
+      query.k < promise.min_k()
+          ? std::min<size_t>(query.exclude_ids.size(), promise.max_excluded_ids())
+          : promise.max_excluded_ids();
+  const double ratio = depth / static_cast<double>(query.k + std::max<size_t>(calibrated_count, 1));
+  // A filter does not get the lists of the calibrated exclusions.
+  return query.filter == nullptr ? ratio : std::max(ratio, EstimateRelativeDepth(scans, answer));
+}
+
+Checks FindChecksOfScans(const ScannedQuery& scanned, double depth_ratio) {
+  const auto& [routing, query, planner, scans, answer, sample] = scanned;
+  const size_t page_id_count =
+      query.may_exclude_pages ? std::min(answer.excluded_count, query.exclude_ids.size()) : 0;
+  if (depth_ratio > kToleratedDepthRatio ||
+      page_id_count > CountCalibratedPageIds(routing.probe_model->proto(), query.k) ||
+      (MayHideDisplacement(planner, query) && HasDenseFirstResults(sample.distances, query.k))) {
+    return Checks::kListsAndCodes;
+  }
+  if (!planner.UsesFilteredRanking()) return Checks::kNone;
+  const FilteredRanking::ShareErrors errors = planner.filtered_ranking().CompareShares(scans);
+  if (errors.lacks_near_matches) return Checks::kListsAndCodes;
+  // Calibration measures filters without removed ids.
+  const bool has_removed_ids = static_cast<double>(query.k + answer.excluded_count) >
+                               kToleratedDepthRatio * static_cast<double>(query.k) +
+                                   static_cast<double>(answer.written_count);
+  return errors.lacks_matches || has_removed_ids ? Checks::kLists : Checks::kNone;
+}
+
+}  // namespace flashvec

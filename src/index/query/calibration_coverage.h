@@ -1,0 +1,37 @@
+// Decides whether calibration vouches for an answer, or the query must estimate its own misses.
+#pragma once
+
+#include <span>
+
+#include "index/query/list_planner.h"
+
+namespace flashvec {
+
+// The MissRates that a query must keep within the promise itself. Ascending.
+enum class Checks { kNone, kLists, kListsAndCodes };
+
+// The checks that follow from the chosen lists of `planner`, before any read.
+Checks FindChecksOfPlan(const ListPlanner& planner, const QuerySpec& query);
+
+// Whether the query reads value lists, which lack the rows that its filter removes, and so few of
+// those would lower its recall that only the distances of its results can show them.
+bool MayHideDisplacement(const ListPlanner& planner, const QuerySpec& query);
+
+struct ScannedQuery {
+  const RoutingData& routing;
+  const QuerySpec& query;
+  const ListPlanner& planner;
+  std::span<const ShardTask> scans;
+  // The first k eligible results of `scans`, and the first GetSampleSize or more.
+  const MergedResult& answer;
+  const MergedResult& sample;
+};
+
+// The depth of the answer, as a multiple of the largest that calibration has measured at its k.
+// See EstimateDepth.
+double EstimateDepthRatio(const ScannedQuery& scanned);
+
+// The checks that only the scans show to be necessary.
+Checks FindChecksOfScans(const ScannedQuery& scanned, double depth_ratio);
+
+}  // namespace flashvec

@@ -1,0 +1,109 @@
+// Chooses the lists of one query vector from RAM. It sees no scan, so the lists of several vectors
+// can be read together.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "index/query/filtered_ranking.h"
+#include "index/query/list_ranking.h"
+#include "index/query/query_spec.h"
+
+namespace flashvec {
+
+struct ListDemand {
+  // The k given to the probe model.
+  size_t probe_k = 0;
+  // The ranked groups hold at least this many rows.
+  size_t row_count = 0;
+  // If positive, the query does not rely on calibration for its groups either: it ranks one more
+  // for each of these lists, in all shards.
+  size_t min_list_count = 0;
+  // See RankingOptions.
+  bool may_defer_shards = true;
+  // Chooses exactly `min_list_count` of the precise lists.
+  bool uses_precise_lists = false;
+};
+
+// Usage: after Start or Replan, fill the outputs of tasks() and call AddScores while is_ranking().
+// Not thread-safe. Keeps its buffers between queries.
+class ListPlanner {
+ public:
+  // `routing` and `query` must stay alive until the last call. Raises the `demand` of an outlier.
+  void Start(const RoutingData& routing, const QuerySpec& query, const ListDemand& demand);
+  void Replan(const ListDemand& demand);
+
+  bool is_ranking() const { return is_ranking_; }
+  std::span<ShardTask> tasks() { return ranking_.tasks(); }
+  void AddScores();
+  // Whether tasks() must be refused; see kMaxRankedListCount.
+  bool ExceedsRankingLimit() const;
+
+  // QueryLocation::region.
+  uint64_t region() const { return region_; }
+  // The result of FindNearestGroups.
+  std::span<const ScoredGroup> nearest_groups() const { return nearest_groups_; }
+  const ListRanking& ranking() const { return ranking_; }
+  // Only for a query with a filter.
+  const FilteredRanking& filtered_ranking() const { return filtered_ranking_; }
+
+  // The rest is valid once the lists are chosen.
+  const ListDemand& demand() const { return demand_; }
+  // Best first, including those of earlier plans. The deferred tasks of ranking() select more.
+  std::span<const ScoredList> lists() const { return lists_; }
+  // Whether the lists hold every row that meets the filter.
+  bool is_exhaustive() const { return is_exhaustive_; }
+  // Whether calibration has seen no query like this one.
+  bool IsUnsampled() const { return sample_coverage_ == SampleCoverage::kNone; }
+  // Whether the query has no filter, and the model cannot predict its list count. That count is
+  // then a power of 2, which further plans should double.
+  bool doubles_lists() const { return doubles_lists_; }
+  // Whether the lists are those of filtered_ranking().
+  bool UsesFilteredRanking() const {
+    return query_->filter != nullptr && !demand_.uses_precise_lists;
+  }
+
+ private:
+  void RaiseFilteredDemand();
+  void StartRanking(const ShardList& homes);
+  RankingOptions GetPreciseOptions() const;
+  SampleCoverage FindSampleCoverage() const;
+  // Returns whether the groups must be scored again.
+  bool RaiseOutlierDemand();
+  // Whether the limit of the model may have cut its predicted list count.
+  bool ReachesCandidateLimit() const;
+  size_t PredictListCount() const;
+  void ChooseFilteredLists(bool is_ranking_sufficient);
+  void ChoosePreciseLists();
+  void SetLists(std::span<const ScoredList> lists, bool is_exhaustive);
+
+  const RoutingData* routing_ = nullptr;
+  const QuerySpec* query_ = nullptr;
+  ListDemand demand_;
+  uint64_t region_ = 0;
+
+  // The inputs of the probe model.
+  std::vector<ScoredGroup> nearest_groups_;
+  double difficulty_ = 1;
+  std::vector<float> affinities_;
+  float anchor_distance_ = 0;
+  // Set by the first ranking, which is never of value lists.
+  std::optional<SampleCoverage> sample_coverage_;
+  // The query has a filter, and is one of QueryAnchors.frequent_queries.
+  bool is_frequent_ = false;
+  bool doubles_lists_ = false;
+  // The fewest lists of a query with SampleCoverage::kSparse.
+  size_t sparse_list_count_ = 0;
+  size_t precise_partition_count_ = 0;
+
+  ListRanking ranking_;
+  FilteredRanking filtered_ranking_;
+  bool is_ranking_ = false;
+  std::span<const ScoredList> lists_;
+  bool is_exhaustive_ = false;
+};
+
+}  // namespace flashvec
