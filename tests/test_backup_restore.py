@@ -232,3 +232,20 @@ def test_denylist_is_not_replaced_while_a_member_is_down(start_cluster, tmp_path
         path.unlink()
     shutil.rmtree(cluster.directory / "store/catalog/denylists")
     assert "node node2" in cluster.run_failing("deny", index.name, 1, replace_lost_denylist=True)
+
+
+def test_untagged_requests_reach_a_rebuilt_index_that_the_backup_lacks(start_cluster, tmp_path):
+    index = start_index(start_cluster, tmp_path, node_count=2)
+    cluster = index.cluster
+    back_up_store(cluster)
+    dataset = generate_dataset(tmp_path, 2000, dimension=16)
+    later_index = ServedIndex(cluster, dataset, "ads")
+    later_index.build_version(model_tag="blue")
+    cluster.kill("node1")
+    restore_without_node1(index)
+    cluster.restart("node1", wait=False)
+    key = "/flashvec/serving/indexes/ads"
+    wait_until(lambda: cluster.run_etcdctl("get", key, "--keys-only").stdout)
+    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
+    later_index.build_version(model_tag="blue")
+    assert len(cluster.connect().search("ads", dataset.base[0], 1, timeout=60).ids) == 1

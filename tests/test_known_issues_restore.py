@@ -10,7 +10,6 @@ from harness import generate_dataset, wait_until
 from harness.etcd_data import restart_etcd_empty
 from harness.node_copies import start_as_node1
 from harness.served_index import ServedIndex
-from test_backup_restore import back_up_store, restore_without_node1, start_index
 
 
 @pytest.mark.xfail(
@@ -57,25 +56,3 @@ def test_backup_that_is_restored_into_the_same_state_directory_reuses_no_epoch(
     shutil.copytree(tmp_path / "backup", cluster.directory, dirs_exist_ok=True)
     cluster.start()
     assert index.admin.deny_ids(index.name, [1]).epoch > lost_epoch
-
-
-@pytest.mark.xfail(
-    reason="the lost version's embedding space is unknown",
-    raises=flashvec.FailedPreconditionError,
-    strict=True,
-)
-def test_untagged_requests_reach_a_rebuilt_index_that_the_backup_lacks(start_cluster, tmp_path):
-    index = start_index(start_cluster, tmp_path, node_count=2)
-    cluster = index.cluster
-    back_up_store(cluster)
-    dataset = generate_dataset(tmp_path, 2000, dimension=16)
-    later_index = ServedIndex(cluster, dataset, "ads")
-    later_index.build_version(model_tag="blue")
-    cluster.kill("node1")
-    restore_without_node1(index)
-    cluster.restart("node1", wait=False)
-    key = "/flashvec/serving/indexes/ads"
-    wait_until(lambda: cluster.run_etcdctl("get", key, "--keys-only").stdout)
-    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
-    later_index.build_version(model_tag="blue")
-    assert len(cluster.connect().search("ads", dataset.base[0], 1, timeout=60).ids) == 1

@@ -25,6 +25,10 @@ uint64_t GetSeedCount() {
 
 int GetNodeCount(uint64_t seed) { return static_cast<int>(1 + seed % 6); }
 
+int GetCloneTolerantNodeCount(uint64_t seed) { return static_cast<int>(3 + seed % 4); }
+
+std::string GetNodeName(int index) { return "n" + std::to_string(index); }
+
 // Returns whether a change that starts now is acknowledged within `timeout`.
 bool AcknowledgesChange(CatalogSimulation& simulation, Duration timeout) {
   const size_t count = simulation.GetAcknowledgedCount();
@@ -148,20 +152,111 @@ TEST(CatalogSimulationTest, ACopyOfAPartitionedNodeServesAndVotesIfTheOthersHave
   }
 }
 
-TEST(CatalogSimulationTest, ACloneEndsTheLeaseOfTheOriginalUnlessThatIsAReadQuorum) {
-  for (int node_count = 1; node_count <= 6; ++node_count) {
-    for (const bool is_isolated : {false, true}) {
+// The original and `peer_count` other nodes are cut off from the clone and from the control plane.
+TEST(CatalogSimulationTest, ACloneAcknowledgesChangesOnlyIfTheOriginalHasNoReadQuorum) {
+  for (int node_count = 3; node_count <= 6; ++node_count) {
+    for (int peer_count = 0; peer_count < node_count; ++peer_count) {
+      SCOPED_TRACE(testing::Message() << node_count << " nodes, " << peer_count << " peers");
       CatalogSimulation simulation(node_count, 0);
-      simulation.EnableMembershipFaults();
-      if (is_isolated) simulation.Isolate("n0");
+      simulation.EnableCloneFaults();
+      for (int index = 0; index <= peer_count; ++index) {
+        for (const char* name : {"c0", "c1", "s0", CatalogSimulation::kEtcd}) {
+          simulation.CutLink(GetNodeName(index), name);
+        }
+        for (int other_index = peer_count + 1; other_index < node_count; ++other_index) {
+          simulation.CutLink(GetNodeName(index), GetNodeName(other_index));
+        }
+      }
       simulation.StartCopy("s0", "n0", /*is_clone=*/true);
-      EXPECT_TRUE(AcknowledgesChange(simulation, seconds(30)));
-      // An expected failure; see "Known issues" in README.md.
-      const bool is_known_issue = is_isolated && node_count <= 2;
-      EXPECT_EQ(simulation.violation().ok(), !is_known_issue) << node_count << " nodes";
-      EXPECT_THAT(simulation.ListServingNodes(), SizeIs(node_count + is_known_issue));
+      const bool has_read_quorum = 2 * (peer_count + 1) >= node_count;
+      EXPECT_EQ(AcknowledgesChange(simulation, seconds(30)), !has_read_quorum);
+      EXPECT_EQ(simulation.ListServingNodes().contains("n0"), has_read_quorum);
+      EXPECT_EQ(simulation.ListServingNodes().contains("s0"), peer_count + 1 < node_count);
+      EXPECT_OK(simulation.violation());
     }
   }
+}
+
+TEST(CatalogSimulationTest, ACloneEndsTheLeaseOfAReachableOriginal) {
+  for (int node_count = 1; node_count <= 6; ++node_count) {
+    CatalogSimulation simulation(node_count, 0);
+    simulation.EnableCloneFaults();
+    simulation.StartCopy("s0", "n0", /*is_clone=*/true);
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(30)));
+    EXPECT_OK(simulation.violation());
+    EXPECT_THAT(simulation.ListServingNodes(), SizeIs(node_count));
+  }
+}
+
+TEST(CatalogSimulationTest, AnOldCloneHidesNoChangeThatEtcdAndTheStoreAlsoLack) {
+  for (int node_count = 3; node_count <= 6; ++node_count) {
+    CatalogSimulation simulation(node_count, 0);
+    simulation.EnableCloneFaults();
+    simulation.StartCopy("s0", "n0", /*is_clone=*/true);
+    simulation.Crash("s0");
+    const Catalog snapshot = simulation.etcd();
+    const int majority_count = node_count / 2 + 1;
+    simulation.Isolate(CatalogSimulation::kStore);
+    for (int index = majority_count; index < node_count; ++index) {
+      simulation.Isolate(GetNodeName(index));
+    }
+    ASSERT_TRUE(AcknowledgesChange(simulation, seconds(10)));
+    for (const char* name : {"c0", "c1"}) simulation.Crash(name);
+    simulation.EndFaults();
+    for (int index = 0; index < majority_count; ++index) simulation.Isolate(GetNodeName(index));
+    simulation.RestoreEtcd(snapshot);
+    simulation.StartProcess("s0");
+    EXPECT_FALSE(AcknowledgesChange(simulation, seconds(30)));
+    simulation.EndFaults();
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
+    EXPECT_OK(simulation.violation());
+  }
+}
+
+TEST(CatalogSimulationTest, NoCloneHidesAnAcknowledgedChange) {
+  size_t change_count = 0;
+  for (uint64_t seed = 0; seed < GetSeedCount() / 2; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    CatalogSimulation simulation(GetCloneTolerantNodeCount(seed), seed);
+    simulation.EnableCloneFaults();
+    const size_t initial_count = simulation.GetAcknowledgedCount();
+    simulation.RunWithRandomFaults(kFaultDuration);
+    change_count += simulation.GetAcknowledgedCount() - initial_count;
+    simulation.EndFaults();
+    simulation.Run(seconds(10));
+    ASSERT_OK(simulation.violation());
+    simulation.StopCopies();
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
+    EXPECT_THAT(simulation.ListServingNodes(), SizeIs(GetCloneTolerantNodeCount(seed)));
+  }
+  EXPECT_GT(change_count, 5 * GetSeedCount());
+  RecordProperty("change_count", change_count);
+}
+
+TEST(CatalogSimulationTest, AfterAPowerFailureEachQuorumNeedsOneMoreNode) {
+  for (int node_count = 1; node_count <= 6; ++node_count) {
+    for (int running_count = 1; running_count <= node_count; ++running_count) {
+      SCOPED_TRACE(testing::Message() << running_count << " of " << node_count << " nodes");
+      CatalogSimulation simulation(node_count, 0);
+      for (const char* name : {"c0", "c1"}) simulation.Crash(name);
+      for (int index = 0; index < node_count; ++index) simulation.Crash(GetNodeName(index));
+      for (int index = 0; index < running_count; ++index) simulation.Reboot(GetNodeName(index));
+      const int vote_count = running_count - (node_count >= 3);
+      EXPECT_EQ(AcknowledgesChange(simulation, seconds(30)), 2 * vote_count > node_count);
+      EXPECT_THAT(simulation.ListServingNodes(),
+                  SizeIs(2 * vote_count >= node_count ? running_count : 0));
+      EXPECT_OK(simulation.violation());
+    }
+  }
+}
+
+TEST(CatalogSimulationTest, ARebootedNodeHasAFullVoteOnceItIsFenced) {
+  CatalogSimulation simulation(3, 0);
+  simulation.Reboot("n0");
+  simulation.Run(seconds(8));
+  simulation.Crash("n1");
+  simulation.StartProcess("n0");
+  EXPECT_TRUE(AcknowledgesChange(simulation, seconds(10)));
 }
 
 TEST(CatalogSimulationTest, TheLastOfThreeNodesServesWithoutAControllerAfterAnEviction) {
@@ -290,6 +385,23 @@ INSTANTIATE_TEST_SUITE_P(CatalogSimulation, PlantedMembershipBugTest,
                          ::testing::Values(PlantedBug::kPresumeThatAnEarlierProcessHasStopped,
                                            PlantedBug::kPresumeThatASilentMemberHasStopped,
                                            PlantedBug::kReportWithoutSaving));
+
+class PlantedCloneBugTest : public ::testing::TestWithParam<PlantedBug> {};
+
+TEST_P(PlantedCloneBugTest, TheSimulationFindsAViolation) {
+  for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
+    CatalogSimulation simulation(GetCloneTolerantNodeCount(seed), seed, GetParam());
+    simulation.EnableCloneFaults();
+    simulation.RunWithRandomFaults(kFaultDuration);
+    if (!simulation.violation().ok()) return RecordProperty("seed", seed);
+  }
+  FAIL() << "no seed revealed the bug";
+}
+
+INSTANTIATE_TEST_SUITE_P(CatalogSimulation, PlantedCloneBugTest,
+                         ::testing::Values(PlantedBug::kNameSuccessorAsFenced,
+                                           PlantedBug::kCountUnnamedProcessAsFenced,
+                                           PlantedBug::kIgnoreGrantsToUnnamedProcesses));
 
 }  // namespace
 }  // namespace flashvec

@@ -44,11 +44,11 @@ std::string DescribeCluster(uint64_t cluster_id) {
                          : "cluster " + FormatClusterId(cluster_id);
 }
 
-// Whether `cluster` names the process `incarnation`, or the one whose vote it has taken over.
-bool IsNamedBy(const pb::ClusterRecord& cluster, const std::string& node_id, uint64_t incarnation,
-               uint64_t member_incarnation) {
-  const uint64_t expected_incarnation = GetMemberIncarnation(cluster, node_id);
-  return incarnation == expected_incarnation || member_incarnation == expected_incarnation;
+void RecordVote(uint64_t incarnation, LeaseTime vote_time, LeaseTime now,
+                std::map<uint64_t, LeaseTime>& vote_times) {
+  std::erase_if(vote_times, [&](const auto& vote) { return vote.second + kLeaseDuration < now; });
+  LeaseTime& latest_time = vote_times.try_emplace(incarnation, vote_time).first->second;
+  latest_time = std::max(latest_time, vote_time);
 }
 
 }  // namespace
@@ -81,14 +81,35 @@ bool CatalogReplica::IsVoter(const std::string& node_id, const pb::ClusterRecord
           peer.member_incarnation == expected_incarnation);
 }
 
+bool CatalogReplica::IsUnfenced() const {
+  return succession_ && IsProcessUnfenced(*records_.cluster, succession_->identity());
+}
+
+bool CatalogReplica::IsPeerUnfenced(const std::string& node_id,
+                                    const pb::ClusterRecord& cluster) const {
+  if (IsMemberUnfenced(cluster, node_id)) return true;
+  const PeerReport& peer = GetPeerReport(node_id);
+  const uint64_t expected_incarnation = GetMemberIncarnation(cluster, node_id);
+  return expected_incarnation != 0 && peer.incarnation != expected_incarnation &&
+         (peer.member_incarnation != expected_incarnation || peer.is_unfenced);
+}
+
+bool CatalogReplica::HasPeerQuorum(const pb::ClusterRecord& cluster, Quorum quorum,
+                                   NodePredicate predicate) const {
+  return HasQuorum(cluster, quorum, predicate,
+                   [&](const std::string& id) { return IsPeerUnfenced(id, cluster); });
+}
+
 pb::SyncMessage::Role CatalogReplica::GetRole() const {
   // The record that names this process arrives with every change that it has missed.
   if (has_lacked_vote_ && succession_ && succession_->member_incarnation() != incarnation_) {
     return std::max(succession_->role(), pb::SyncMessage::ROLE_REGISTERING);
   }
   if (succession_) return succession_->role();
-  return IsNamedBy(*records_.cluster, node_id_, incarnation_, 0) ? pb::SyncMessage::ROLE_VOTING
-                                                                 : pb::SyncMessage::ROLE_NONVOTING;
+  const uint64_t member_incarnation = GetMemberIncarnation(*records_.cluster, node_id_);
+  return member_incarnation == 0 || member_incarnation == incarnation_
+             ? pb::SyncMessage::ROLE_VOTING
+             : pb::SyncMessage::ROLE_NONVOTING;
 }
 
 void CatalogReplica::ObserveNodeRecords(const Catalog& catalog) {
@@ -151,15 +172,12 @@ absl::Status CatalogReplica::CheckStoreCluster() const {
   return CheckSameCluster("store.uri", store_cluster_id_, {});
 }
 
-absl::Status CatalogReplica::CheckSender(const pb::SyncMessage& message, uint64_t cluster_id,
-                                         const CatalogRecords& records, LeaseTime now) const {
+absl::Status CatalogReplica::CheckSender(const pb::SyncMessage& message, LeaseTime now) const {
   // A node that can never be established must not become a member.
   if (!is_established()) RETURN_IF_ERROR(CheckStoreCluster());
-  // A node of an earlier release shows the id only in records, and may have newer ones than it
-  // sends.
-  RETURN_IF_ERROR(CheckSameCluster(
-      "the sender", cluster_id,
-      cluster_id == 0 ? GetCatalogVersion(records) : DecodeVersion(message.known_versions())));
+  const uint64_t cluster_id = message.cluster_id();
+  RETURN_IF_ERROR(
+      CheckSameCluster("the sender", cluster_id, DecodeVersion(message.known_versions())));
   if (cluster_id == 0 || cluster_id_ != 0 || cluster_id == store_cluster_id_ ||
       message.node_id() == kLeaderId) {
     return absl::OkStatus();
@@ -230,6 +248,8 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
   message.set_incarnation(incarnation_);
   message.set_role(GetRole());
   message.set_member_incarnation(GetMemberIncarnation(*records_.cluster, node_id_));
+  message.set_is_unfenced(IsUnfenced());
+  message.set_has_granted_to_unnamed_process(HasGrantedToUnnamedProcess(now));
   if (IsUnregisteredVoter()) *message.mutable_unregistered_record() = *unregistered_record_;
   message.set_receiver_incarnation(receiver_incarnation);
   message.set_send_time_ns(now.time_since_epoch().count());
@@ -272,12 +292,6 @@ pb::SyncMessage CatalogReplica::CreateResponse(const pb::SyncMessage& request,
   pb::SyncMessage response = CreateMessage(request.incarnation(), now);
   response.set_echoed_time_ns(request.send_time_ns());
   *response.mutable_records() = EncodeRecords(records_, DecodeVersion(request.known_versions()));
-  // A replaced process of an earlier release would not give up its lease.
-  if (request.role() == pb::SyncMessage::ROLE_VOTING &&
-      !IsNamedBy(*records_.cluster, request.node_id(), request.incarnation(),
-                 request.member_incarnation())) {
-    response.clear_grants_lease();
-  }
   return response;
 }
 
@@ -300,11 +314,9 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
     return absl::FailedPreconditionError("receiver_incarnation is that of another process");
   }
   const CatalogRecords records = DecodeRecords(message.records());
-  const uint64_t cluster_id =
-      message.cluster_id() != 0 ? message.cluster_id() : GetClusterId(records);
-  RETURN_IF_ERROR(CheckSender(message, cluster_id, records, now));
+  RETURN_IF_ERROR(CheckSender(message, now));
   if (message.node_id() == kLeaderId && !HasTrustedTerm(message)) return absl::OkStatus();
-  Merge(records, IsEmpty(records) ? 0 : cluster_id);
+  Merge(records, IsEmpty(records) ? 0 : message.cluster_id());
   PeerReport& peer = peers_[message.node_id()];
   if (std::exchange(peer.incarnation, message.incarnation()) != message.incarnation()) {
     peer.known_version.reset();
@@ -315,24 +327,32 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   peer.member_incarnation = message.member_incarnation();
   peer.send_time_ns = message.send_time_ns();
   peer.receive_time = now;
+  peer.is_unfenced = message.is_unfenced();
+  if (peer.is_unfenced) unfenced_receive_times_[{message.node_id(), message.incarnation()}] = now;
+  std::erase_if(unfenced_receive_times_,
+                [&](const auto& entry) { return now - entry.second >= kFencingDelay; });
   if (!message.has_echoed_time_ns()) return absl::OkStatus();
 
   peer.echoed_time = LeaseTime(Duration(message.echoed_time_ns()));
   peer.known_version = DecodeVersion(message.known_versions());
   peer.applied_version = DecodeVersion(message.applied_versions());
   peer.silent_members = {message.silent_members().begin(), message.silent_members().end()};
+  peer.has_granted_to_unnamed_process = message.has_granted_to_unnamed_process();
   if (!CoversVersion(version_, *peer.known_version)) return absl::OkStatus();
 
   peer.was_read = true;
+  if (!IsPeerUnfenced(message.node_id(), *records_.cluster)) {
+    peer.fenced_read_incarnation = GetMemberIncarnation(*records_.cluster, message.node_id());
+  }
   peer.has_disk_copy = message.has_disk_copy();
   if (!message.grants_lease()) return absl::OkStatus();
   peer.grant_time = std::max(peer.grant_time, peer.echoed_time);
   if (message.role() != pb::SyncMessage::ROLE_VOTING) return absl::OkStatus();
-  std::erase_if(peer.vote_times,
-                [&](const auto& vote) { return vote.second + kLeaseDuration < now; });
   for (const uint64_t incarnation : {message.incarnation(), message.member_incarnation()}) {
-    LeaseTime& vote_time = peer.vote_times.try_emplace(incarnation, peer.echoed_time).first->second;
-    vote_time = std::max(vote_time, peer.echoed_time);
+    RecordVote(incarnation, peer.echoed_time, now, peer.vote_times);
+    if (incarnation == message.incarnation() || !message.is_unfenced()) {
+      RecordVote(incarnation, peer.echoed_time, now, peer.exclusive_vote_times);
+    }
   }
   return absl::OkStatus();
 }
@@ -346,10 +366,17 @@ Duration CatalogReplica::GetSyncInterval(const std::string& node_id, LeaseTime n
   return HasRecentLeaderGrant(now) ? kIdleSyncInterval : kSyncInterval;
 }
 
+// The next leader learns of an unfenced process's lease only from a peer or from `nonvoter_leases`.
+LeaseTime CatalogReplica::GetLeaderGrantTime() const {
+  const bool accepts_grant = !IsUnfenced() || records_.cluster->nonvoter_leases() ==
+                                                  pb::ClusterRecord::NONVOTER_LEASES_GRANTED;
+  return accepts_grant ? GetPeerReport(kLeaderId).grant_time : LeaseTime::min();
+}
+
 // A request echoes the time of the previous response, so a punctual grant is up to two intervals
 // old.
 bool CatalogReplica::HasRecentLeaderGrant(LeaseTime now) const {
-  return now < GetPeerReport(kLeaderId).grant_time + 3 * kLeaderSyncInterval;
+  return now < GetLeaderGrantTime() + 3 * kLeaderSyncInterval;
 }
 
 void CatalogReplica::UpdateSuccession() {
@@ -384,6 +411,10 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
     if (role == pb::SyncMessage::ROLE_NONVOTING && !has_read_store_) return false;
     return id == node_id_ ? has_disk_copy_ : GetPeerReport(id).has_disk_copy || has_granted(id);
   };
+  const auto is_copy_unfenced = [&](const std::string& id) {
+    if (id == node_id_) return IsUnfenced();
+    return GetPeerReport(id).fenced_read_incarnation != GetMemberIncarnation(*records_.cluster, id);
+  };
 
   if (has_granted(kLeaderId)) return "";
   if (!has_read_etcd_) return "etcd has not answered";
@@ -400,13 +431,16 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
   if (has_read_store_ && unread_members.empty()) return "";
   // Only the store distinguishes a new cluster from one whose etcd has lost the member list.
   if (!cluster.members().empty() && now - start_time_ >= kEstablishmentGracePeriod &&
-      HasQuorum(cluster, Quorum::kRead, has_shown_copy)) {
+      HasQuorum(cluster, Quorum::kRead, has_shown_copy, is_copy_unfenced)) {
     // If every process has restarted, etcd and the disks may all be from one backup.
     const bool has_established_member = std::ranges::any_of(cluster.members(), has_granted);
     return has_read_store_ || has_established_member ? "" : "the object store has not answered";
   }
-  return unread_members.empty() ? "the object store has not answered"
-                                : "no answer from " + FormatNodeIds(unread_members);
+  if (unread_members.empty()) return "the object store has not answered";
+  const NodeIdSet unfenced_members = ListMembersExcept(
+      cluster, [&](const std::string& id) { return !has_shown_copy(id) || !is_copy_unfenced(id); });
+  return absl::StrCat("no answer from ", FormatNodeIds(unread_members),
+                      DescribeUnfencedVotes(cluster, unfenced_members));
 }
 
 Duration CatalogReplica::GetSilenceDuration(const std::string& node_id, LeaseTime now) const {
@@ -417,6 +451,14 @@ bool CatalogReplica::IsSilent(const std::string& node_id, LeaseTime now) const {
   return GetSilenceDuration(node_id, now) >= kFencingDelay;
 }
 
+bool CatalogReplica::HasGrantedToUnnamedProcess(LeaseTime now) const {
+  return std::ranges::any_of(unfenced_receive_times_, [&](const auto& entry) {
+    const auto& [node_id, incarnation] = entry.first;
+    return now - entry.second < kFencingDelay &&
+           incarnation != GetMemberIncarnation(*records_.cluster, node_id);
+  });
+}
+
 LeaseTime CatalogReplica::ComputeLeaseExpiry() const {
   const pb::ClusterRecord& cluster = *records_.cluster;
   const bool is_voting = GetRole() == pb::SyncMessage::ROLE_VOTING;
@@ -425,17 +467,25 @@ LeaseTime CatalogReplica::ComputeLeaseExpiry() const {
       (cluster.nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_GRANTED &&
        !cluster.members().empty() && !(succession_ && succession_->is_replaced()));
   if (!is_established() || !may_hold_lease) return LeaseTime::min();
+  const bool is_unfenced = IsUnfenced();
   const auto has_quorum_since = [&](LeaseTime time) {
-    return HasQuorum(cluster, Quorum::kRead, [&](const std::string& id) {
-      if (id == node_id_) return is_voting;
-      const std::map<uint64_t, LeaseTime>& vote_times = GetPeerReport(id).vote_times;
+    const auto contains_vote = [&](const auto& vote_times, const std::string& id) {
       const auto vote = vote_times.find(GetMemberIncarnation(cluster, id));
       return vote != vote_times.end() && vote->second >= time;
-    });
+    };
+    const auto has_voted = [&](const std::string& id) {
+      return id == node_id_ ? is_voting : contains_vote(GetPeerReport(id).vote_times, id);
+    };
+    const auto is_vote_unfenced = [&](const std::string& id) {
+      if (id == node_id_) return is_unfenced;
+      return IsMemberUnfenced(cluster, id) ||
+             !contains_vote(GetPeerReport(id).exclusive_vote_times, id);
+    };
+    return HasQuorum(cluster, Quorum::kRead, has_voted, is_vote_unfenced);
   };
   // With one or two members, every write quorum includes this node.
   if (has_quorum_since(LeaseTime::max())) return LeaseTime::max();
-  LeaseTime grant_time = GetPeerReport(kLeaderId).grant_time;
+  LeaseTime grant_time = GetLeaderGrantTime();
   for (const auto& [id, peer] : peers_) {
     if (peer.grant_time > grant_time && has_quorum_since(peer.grant_time)) {
       grant_time = peer.grant_time;

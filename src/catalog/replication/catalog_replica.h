@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <absl/status/status.h>
@@ -43,15 +44,21 @@ struct PeerReport {
   LeaseTime grant_time = LeaseTime::min();
   // The same for the recent grants of voting processes, by each incarnation for which they count.
   std::map<uint64_t, LeaseTime> vote_times;
+  // The subset that came from that incarnation itself, or from a successor in the same boot.
+  std::map<uint64_t, LeaseTime> exclusive_vote_times;
   pb::SyncMessage::Role role = pb::SyncMessage::ROLE_REGISTERING;
   uint64_t member_incarnation = 0;
+  bool is_unfenced = false;
   // Since this replica started, it has had every record of the peer.
   bool was_read = false;
+  // The process that the cluster record named when a fenced process was last read.
+  std::optional<uint64_t> fenced_read_incarnation;
   bool has_disk_copy = false;
   // Empty once a request has carried the records that the peer lacked.
   std::optional<CatalogVersion> known_version;
   CatalogVersion applied_version;
   NodeIdSet silent_members;
+  bool has_granted_to_unnamed_process = false;
 };
 
 // Not thread-safe.
@@ -77,6 +84,11 @@ class CatalogReplica {
   // Whether the process of that report counts in the quorums of `cluster`.
   bool IsVoter(const std::string& node_id, const pb::ClusterRecord& cluster) const;
   bool IsVoter(const std::string& node_id) const { return IsVoter(node_id, *records_.cluster); }
+  // IsProcessUnfenced for the process of that report.
+  bool IsPeerUnfenced(const std::string& node_id, const pb::ClusterRecord& cluster) const;
+  // HasQuorum for the processes of the reports.
+  bool HasPeerQuorum(const pb::ClusterRecord& cluster, Quorum quorum,
+                     NodePredicate predicate) const;
 
   pb::SyncMessage::Role GetRole() const;
   // These three require the constructor's `succession`.
@@ -129,6 +141,9 @@ class CatalogReplica {
   bool MayHaveMissedLeases(LeaseTime now) const {
     return !has_read_all_members_ && now - start_time_ < kFencingDelay;
   }
+  // Whether an unfenced process that the cluster record does not name may hold a lease from this
+  // replica. The leader gets no report from it.
+  bool HasGrantedToUnnamedProcess(LeaseTime now) const;
   Duration GetSilenceDuration(const std::string& node_id, LeaseTime now) const;
 
   // For nodes: until the result, `records` has every acknowledged change.
@@ -150,6 +165,8 @@ class CatalogReplica {
 
  private:
   void UpdateSuccession();
+  bool IsUnfenced() const;
+  LeaseTime GetLeaderGrantTime() const;
   bool IsUnregisteredVoter() const;
   bool IsReceiverOf(const pb::SyncMessage& message) const;
   void UpdateUnregisteredPeer(const pb::SyncMessage& message);
@@ -161,8 +178,7 @@ class CatalogReplica {
   absl::Status CheckStoreCluster() const;
   // False for a leader that has merged another leader's term, under which nodes would obey it.
   bool HasOwnTerm() const { return records_.cluster->term() == etcd_term_; }
-  absl::Status CheckSender(const pb::SyncMessage& message, uint64_t cluster_id,
-                           const CatalogRecords& records, LeaseTime now) const;
+  absl::Status CheckSender(const pb::SyncMessage& message, LeaseTime now) const;
   bool HasTrustedTerm(const pb::SyncMessage& leader_message) const;
   pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const;
   // Returns an empty string if nothing prevents the establishment.
@@ -182,6 +198,8 @@ class CatalogReplica {
   uint64_t generation_ = 0;
   CatalogVersion applied_version_;
   std::map<std::string, PeerReport> peers_;
+  // By node id and incarnation: when each process last reported that it is unfenced.
+  std::map<std::pair<std::string, uint64_t>, LeaseTime> unfenced_receive_times_;
   std::set<uint64_t> registered_incarnations_;
   std::optional<pb::NodeRecord> unregistered_record_;
   NodeRecordMap unregistered_peers_;

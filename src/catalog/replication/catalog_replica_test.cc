@@ -69,15 +69,6 @@ TEST_F(ClusterIdentityTest, CopiesFromBeforeTheAssignmentOfTheIdAreAccepted) {
   EXPECT_EQ(node.cluster_id(), kOwnId);
 }
 
-TEST_F(ClusterIdentityTest, ANodeOfAnEarlierReleaseRestoresTheIdAfterTheLossOfEtcd) {
-  ASSERT_OK(leader_.MergeEtcdRecords({}));
-  ASSERT_OK(leader_.SetStoreClusterId(kOwnId));
-  pb::SyncMessage response = CreateResponseOfNode(CreateRecords(kOwnId, 5));
-  response.clear_cluster_id();
-  EXPECT_OK(leader_.ReceiveMessage(response, now_));
-  EXPECT_EQ(leader_.cluster_id(), kOwnId);
-}
-
 TEST_F(ClusterIdentityTest, WithoutAnIdInEtcdTheStoreAndANodeMustAgree) {
   const CatalogRecords own = CreateRecords(kOwnId, 5);
   ASSERT_OK(leader_.MergeEtcdRecords(CreateRecords(kNoId, 3)));
@@ -168,6 +159,28 @@ TEST_F(ClusterIdentityTest, AProcessThatRanBesideTheVoterWaitsUntilTheLeaderName
   message.mutable_cluster()->set_change_count(1);
   ASSERT_OK(node.MergeEtcdRecords(DecodeRecords(message)));
   EXPECT_GT(node.ComputeLeaseExpiry(), now_);
+}
+
+TEST_F(ClusterIdentityTest, AnUnfencedProcessDoesNotRelyOnTheGrantsOfTheLeader) {
+  pb::CatalogRecords message = EncodeRecords(CreateRecords(kOwnId, 5));
+  pb::NodeRecord& process = (*message.mutable_cluster()->mutable_node_processes())["a"];
+  process.set_id("a");
+  process.set_incarnation(kNodeIncarnation);
+  process.set_is_unfenced(true);
+  CatalogReplica node(
+      "a", kNodeIncarnation, DecodeRecords(message), now_,
+      ProcessSuccession(process, std::nullopt, [](const pb::NodeRecord&) { return true; }));
+  ASSERT_OK(leader_.MergeEtcdRecords(DecodeRecords(message)));
+  pb::SyncMessage grant = leader_.CreateRequest("a", kNodeIncarnation, now_);
+  grant.set_echoed_time_ns(now_.time_since_epoch().count());
+  grant.set_grants_lease(true);
+  ASSERT_OK(node.ReceiveMessage(grant, now_));
+  EXPECT_FALSE(node.HasRecentLeaderGrant(now_));
+
+  process.clear_is_unfenced();
+  message.mutable_cluster()->set_change_count(1);
+  ASSERT_OK(node.MergeEtcdRecords(DecodeRecords(message)));
+  EXPECT_TRUE(node.HasRecentLeaderGrant(now_));
 }
 
 TEST_F(ClusterIdentityTest, ALeaderSendsNoRecordsUnderATermThatItsEtcdLacks) {

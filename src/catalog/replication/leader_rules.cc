@@ -27,40 +27,27 @@ bool LacksVote(const Catalog& catalog, const CatalogReplica& leader, const std::
          report.member_incarnation == GetMemberIncarnation(*catalog.cluster, node_id);
 }
 
-void NameProcess(const pb::NodeRecord& node, pb::ClusterRecord& cluster) {
-  if (node.has_location()) {
-    (*cluster.mutable_node_processes())[node.id()] = DescribeProcess(node);
-  } else {
-    cluster.mutable_node_processes()->erase(node.id());
-  }
+pb::NodeRecord& NameProcess(const pb::NodeRecord& node, pb::ClusterRecord& cluster) {
+  return (*cluster.mutable_node_processes())[node.id()] = DescribeProcess(node);
 }
 
-std::optional<pb::ClusterRecord> PlanSuccessions(const Catalog& catalog,
-                                                 const CatalogReplica& leader, LeaseTime now) {
+std::optional<pb::ClusterRecord> PlanSuccessions(const Catalog& catalog) {
   std::optional<pb::ClusterRecord> cluster;
   for (const auto& [node_id, node] : catalog.nodes) {
     const uint64_t incarnation = GetMemberIncarnation(*catalog.cluster, node_id);
-    if (incarnation == 0 && (!node->has_location() || !IsFullMember(*catalog.cluster, node_id))) {
-      continue;
-    }
-    const pb::NodeRecord& member = incarnation == 0 ? pb::NodeRecord::default_instance()
-                                                    : catalog.cluster->node_processes().at(node_id);
+    if (incarnation == 0 && !IsFullMember(*catalog.cluster, node_id)) continue;
     if (node->incarnation() == incarnation) {
+      const pb::NodeRecord& member = catalog.cluster->node_processes().at(node_id);
       if (member.is_withdrawn() || !catalog.HasNodeShutDown(node_id)) continue;
       if (!cluster) cluster = *catalog.cluster;
       cluster->mutable_node_processes()->at(node_id).set_is_withdrawn(true);
       continue;
     }
-    // A process of an earlier release makes no claim.
-    const bool is_successor = node->has_location() ? ClaimsVoteOf(*node, incarnation)
-                                                   : IsAnswering(catalog, leader, node_id, now);
-    if (!is_successor) continue;
+    if (!ClaimsVoteOf(*node, incarnation)) continue;
     if (!cluster) cluster = *catalog.cluster;
-    NameProcess(*node, *cluster);
-    // What looks like a reboot can be a clone of the machine.
-    if (!member.is_withdrawn() && member.location().boot_id() != node->location().boot_id()) {
-      AwaitNonvoterLeases(*cluster);
-    }
+    const bool is_unfenced = IsProcessUnfenced(*catalog.cluster, *node);
+    NameProcess(*node, *cluster).set_is_unfenced(is_unfenced);
+    if (is_unfenced) AwaitNonvoterLeases(*cluster);
   }
   return cluster;
 }
@@ -89,8 +76,8 @@ NodeIdSet ListRunningVoters(const pb::ClusterRecord& cluster, const CatalogRepli
 bool CanCompleteChange(const pb::ClusterRecord& cluster, const CatalogReplica& leader,
                        const NodeIdSet& stopped_nodes, LeaseTime now) {
   const NodeIdSet voters = ListRunningVoters(cluster, leader, stopped_nodes, now);
-  return HasQuorum(cluster, Quorum::kWrite,
-                   [&](const std::string& node_id) { return voters.contains(node_id); });
+  return leader.HasPeerQuorum(cluster, Quorum::kWrite,
+                              [&](const std::string& node_id) { return voters.contains(node_id); });
 }
 
 // Lets the change in `cluster` complete without the members that have
@@ -133,7 +120,7 @@ std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
     const Duration down_duration =
         std::max(leader.GetSilenceDuration(node_id, now), GetDownDuration(old_cluster, node_id));
     return !catalog.IsNodeRunning(node_id) &&
-           HasQuorum(old_cluster, Quorum::kWrite, reports_silence) &&
+           leader.HasPeerQuorum(old_cluster, Quorum::kWrite, reports_silence) &&
            leader.IsSilent(node_id, now) && down_duration >= eviction_delay;
   });
   NodeIdSet added_nodes;
@@ -160,7 +147,8 @@ pb::ClusterRecord::NonvoterLeases PlanNonvoterLeases(const Catalog& catalog,
   const bool has_nonvoter = std::ranges::any_of(catalog.nodes, [&](const auto& node) {
     const std::string& node_id = node.first;
     return !leader.IsSilent(node_id, now) &&
-           (!IsFullMember(cluster, node_id) || !leader.IsVoter(node_id));
+           (!IsFullMember(cluster, node_id) || !leader.IsVoter(node_id) ||
+            leader.IsPeerUnfenced(node_id, cluster));
   });
   if (cluster.nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_GRANTED) {
     return has_nonvoter ? cluster.nonvoter_leases() : pb::ClusterRecord::NONVOTER_LEASES_AWAITED;
@@ -168,7 +156,7 @@ pb::ClusterRecord::NonvoterLeases PlanNonvoterLeases(const Catalog& catalog,
   const auto may_vote = [&](const std::string& node_id) {
     return !leader.IsSilent(node_id, now) && !LacksVote(catalog, leader, node_id);
   };
-  if (!has_nonvoter || HasQuorum(cluster, Quorum::kWrite, may_vote)) {
+  if (!has_nonvoter || leader.HasPeerQuorum(cluster, Quorum::kWrite, may_vote)) {
     return cluster.nonvoter_leases();
   }
   // The next leader must know of such leases even if etcd is lost.
@@ -177,16 +165,22 @@ pb::ClusterRecord::NonvoterLeases PlanNonvoterLeases(const Catalog& catalog,
            GetRecordVersion(cluster);
   };
   return cluster.nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_AWAITED &&
-                 std::ranges::any_of(cluster.members(), has_saved_record)
+                 leader.HasPeerQuorum(cluster, Quorum::kSingle, has_saved_record)
              ? pb::ClusterRecord::NONVOTER_LEASES_GRANTED
              : pb::ClusterRecord::NONVOTER_LEASES_AWAITED;
+}
+
+bool HasUnfencedMember(const pb::ClusterRecord& cluster) {
+  return std::any_of(cluster.node_processes().begin(), cluster.node_processes().end(),
+                     [](const auto& entry) { return entry.second.is_unfenced(); });
 }
 
 }  // namespace
 
 bool IsTermAccepted(const CatalogReplica& leader, uint64_t term) {
-  return HasQuorum(*leader.records().cluster, Quorum::kRead,
-                   [&](const std::string& id) { return IsInTerm(leader.GetPeerReport(id), term); });
+  return leader.HasPeerQuorum(*leader.records().cluster, Quorum::kRead, [&](const std::string& id) {
+    return IsInTerm(leader.GetPeerReport(id), term);
+  });
 }
 
 NodeIdSet ListMembersOutsideTerm(const CatalogReplica& leader, uint64_t term) {
@@ -199,7 +193,7 @@ std::optional<pb::ClusterRecord> PlanClusterChange(const Catalog& catalog,
                                                    const CatalogReplica& leader,
                                                    Duration eviction_delay,
                                                    NodePredicate has_stopped, LeaseTime now) {
-  if (auto cluster = PlanSuccessions(catalog, leader, now)) return cluster;
+  if (auto cluster = PlanSuccessions(catalog)) return cluster;
   if (auto cluster = PlanMemberChange(catalog, leader, eviction_delay, has_stopped, now)) {
     return cluster;
   }
@@ -213,12 +207,15 @@ std::optional<pb::ClusterRecord> PlanClusterChange(const Catalog& catalog,
 std::optional<pb::ClusterRecord> FinishClusterChange(const pb::ClusterRecord& cluster) {
   const bool awaits_leases =
       cluster.nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_AWAITED;
-  if (!IsChangingMembers(cluster) && !awaits_leases) return std::nullopt;
+  if (!IsChangingMembers(cluster) && !awaits_leases && !HasUnfencedMember(cluster)) {
+    return std::nullopt;
+  }
   pb::ClusterRecord result = cluster;
   if (awaits_leases) result.clear_nonvoter_leases();
   result.clear_previous_members();
   result.clear_stopped_members();
   for (const auto& [node_id, process] : cluster.node_processes()) {
+    result.mutable_node_processes()->at(node_id).clear_is_unfenced();
     if (!ContainsNode(cluster.members(), node_id)) result.mutable_node_processes()->erase(node_id);
   }
   return result;
@@ -238,7 +235,7 @@ NodeIdSet Acknowledgement::ListLaggingMembers(const CatalogReplica& leader) cons
 bool Acknowledgement::CheckCompletion(const CatalogReplica& leader, LeaseTime now) {
   const pb::ClusterRecord& cluster = *leader.records().cluster;
   const auto has_applied = [&](const std::string& id) { return HasApplied(leader, id); };
-  if (!HasQuorum(cluster, Quorum::kWrite, has_applied)) return false;
+  if (!leader.HasPeerQuorum(cluster, Quorum::kWrite, has_applied)) return false;
   if (!quorum_time_) quorum_time_ = now;
   if (now - *quorum_time_ >= kFencingDelay) return true;
 
@@ -248,14 +245,18 @@ bool Acknowledgement::CheckCompletion(const CatalogReplica& leader, LeaseTime no
     return !has_applied(id) || incarnation == 0 ||
            incarnation == leader.GetPeerReport(id).incarnation;
   });
+  const NodeIdSet granting_members = ListMembersExcept(cluster, [&](const std::string& id) {
+    return !has_applied(id) || !leader.GetPeerReport(id).has_granted_to_unnamed_process;
+  });
   if (cluster.nonvoter_leases() != pb::ClusterRecord::NONVOTER_LEASES_NONE || !successors.empty() ||
-      leader.MayHaveMissedLeases(now)) {
+      HasUnfencedMember(cluster) || !granting_members.empty() ||
+      leader.HasGrantedToUnnamedProcess(now) || leader.MayHaveMissedLeases(now)) {
     return false;
   }
   // A member that has been down for longer than that causes no delay.
   return std::ranges::all_of(ListLaggingMembers(leader), [&](const std::string& lagging_id) {
     return leader.IsSilent(lagging_id, now) &&
-           HasQuorum(cluster, Quorum::kWrite, [&](const std::string& id) {
+           leader.HasPeerQuorum(cluster, Quorum::kWrite, [&](const std::string& id) {
              return has_applied(id) && leader.GetPeerReport(id).silent_members.contains(lagging_id);
            });
   });

@@ -18,7 +18,7 @@ bool IsTermAccepted(const CatalogReplica& leader, uint64_t term);
 NodeIdSet ListMembersOutsideTerm(const CatalogReplica& leader, uint64_t term);
 
 // Returns the next cluster record, if one is due. It does one of these:
-// - names the successors of stopped processes;
+// - names the successors of stopped processes, as unfenced unless they run in the same boot;
 // - begins to add the running nodes of `catalog` to the members, and to evict those that have been
 //   down for `eviction_delay` or whose running process has no vote, if enough nodes are running to
 //   complete that;
@@ -30,7 +30,8 @@ std::optional<pb::ClusterRecord> PlanClusterChange(const Catalog& catalog,
                                                    Duration eviction_delay,
                                                    NodePredicate has_stopped, LeaseTime now);
 
-// Returns the record that follows the acknowledgement of `cluster`, if any.
+// Returns the record that follows the acknowledgement of `cluster`, if any. That
+// acknowledgement has fenced every process that `cluster` does not name.
 std::optional<pb::ClusterRecord> FinishClusterChange(const pb::ClusterRecord& cluster);
 
 // Tracks the records of one version of the leader's whole replica. Not thread-safe.

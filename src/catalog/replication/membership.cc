@@ -8,20 +8,55 @@
 #include <absl/strings/str_join.h>
 
 #include "catalog/records.h"
+#include "catalog/replication/process_location.h"
 
 namespace flashvec {
+namespace {
+
+// With fewer members, one node is a read quorum, and no vote can end its lease; see
+// journal/cloned-nodes.md.
+constexpr int kMinCloneTolerantMemberCount = 3;
+
+int GetQuorumSize(Quorum quorum, int member_count) {
+  if (quorum == Quorum::kSingle) return 1;
+  return quorum == Quorum::kRead ? (member_count + 1) / 2 : member_count / 2 + 1;
+}
+
+}  // namespace
 
 bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate predicate) {
+  return HasQuorum(cluster, quorum, predicate, [](const std::string&) { return false; });
+}
+
+bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate predicate,
+               NodePredicate is_unfenced) {
   const auto has_quorum_of = [&](const NodeIdList& members) {
-    const int min_count =
-        quorum == Quorum::kRead ? (members.size() + 1) / 2 : members.size() / 2 + 1;
-    const auto is_counted = [&](const std::string& node_id) {
-      return predicate(node_id) ||
-             (quorum == Quorum::kWrite && ContainsNode(cluster.stopped_members(), node_id));
-    };
-    return members.empty() || std::ranges::count_if(members, is_counted) >= min_count;
+    int vote_count = 0;
+    bool has_unfenced_vote = false;
+    for (const std::string& node_id : members) {
+      if (predicate(node_id) ||
+          (quorum == Quorum::kWrite && ContainsNode(cluster.stopped_members(), node_id))) {
+        ++vote_count;
+        has_unfenced_vote |= is_unfenced(node_id);
+      }
+    }
+    if (has_unfenced_vote && members.size() >= kMinCloneTolerantMemberCount) --vote_count;
+    return members.empty() || vote_count >= GetQuorumSize(quorum, members.size());
   };
   return has_quorum_of(cluster.members()) && has_quorum_of(cluster.previous_members());
+}
+
+bool IsMemberUnfenced(const pb::ClusterRecord& cluster, std::string_view node_id) {
+  const auto entry = cluster.node_processes().find(node_id);
+  return entry != cluster.node_processes().end() && entry->second.is_unfenced();
+}
+
+bool IsProcessUnfenced(const pb::ClusterRecord& cluster, const pb::NodeRecord& process) {
+  const auto entry = cluster.node_processes().find(process.id());
+  if (entry == cluster.node_processes().end()) return false;
+  const pb::NodeRecord& member = entry->second;
+  return member.is_unfenced() || (member.incarnation() != process.incarnation() &&
+                                  !HaveSameBoot(member.location(), process.location()));
 }
 
 NodeIdSet ListMembersExcept(const pb::ClusterRecord& cluster, NodePredicate predicate) {
@@ -84,6 +119,16 @@ std::string DescribeMissingVote(const pb::ClusterRecord& cluster, const std::str
       ", which may still be running or have restarted while etcd was full; unless the other "
       "members have a majority, check that it has stopped and run `flashvec remove-node ",
       node_id, " --force`");
+}
+
+std::string DescribeUnfencedVotes(const pb::ClusterRecord& cluster,
+                                  const NodeIdSet& unfenced_members) {
+  const int member_count = std::max(cluster.members_size(), cluster.previous_members_size());
+  if (unfenced_members.empty() || member_count < kMinCloneTolerantMemberCount) return "";
+  return absl::StrCat("; a quorum needs one more node, because the reboot or move of ",
+                      FormatNodeIds(unfenced_members),
+                      " is indistinguishable from a clone: start a missing node, or check that it "
+                      "has stopped and run `flashvec remove-node NODE --force`");
 }
 
 Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id) {

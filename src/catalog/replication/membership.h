@@ -19,6 +19,8 @@ using NodePredicate = absl::FunctionRef<bool(const std::string& node_id)>;
 
 // Every read quorum intersects every write quorum.
 enum class Quorum {
+  // One member.
+  kSingle,
   // At least half of the members.
   kRead,
   // More than half of the members.
@@ -28,6 +30,18 @@ enum class Quorum {
 // Whether the members that satisfy `predicate` form a `quorum`. True if there are no members.
 // ClusterRecord.stopped_members count towards a write quorum.
 bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate predicate);
+
+// Like HasQuorum, but with three or more members one vote that satisfies `is_unfenced` does not
+// count. A read and a write quorum then share a process even if one member has a clone.
+bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate predicate,
+               NodePredicate is_unfenced);
+
+// Whether `cluster` names a process for `node_id` whose predecessor may still be voting.
+bool IsMemberUnfenced(const pb::ClusterRecord& cluster, std::string_view node_id);
+
+// Whether a process on another machine may be voting beside `process`. That is excluded only for
+// the process that `cluster` names, once it is fenced, and for its successors in the same boot.
+bool IsProcessUnfenced(const pb::ClusterRecord& cluster, const pb::NodeRecord& process);
 
 // The previous and new members that do not satisfy `predicate`.
 NodeIdSet ListMembersExcept(const pb::ClusterRecord& cluster, NodePredicate predicate);
@@ -59,6 +73,11 @@ void AwaitNonvoterLeases(pb::ClusterRecord& cluster);
 
 // Explains why another process with `node_id` has no vote, and how it gets one.
 std::string DescribeMissingVote(const pb::ClusterRecord& cluster, const std::string& node_id);
+
+// Returns a clause that explains a missing quorum, or "" if `cluster` counts all
+// `unfenced_members`.
+std::string DescribeUnfencedVotes(const pb::ClusterRecord& cluster,
+                                  const NodeIdSet& unfenced_members);
 
 // See ClusterRecord.down_seconds.
 Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id);

@@ -26,10 +26,6 @@ std::string ReadFirstLine(const fs::path& path) {
   return line;
 }
 
-bool HaveSameBoot(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
-  return !left.boot_id().empty() && left.boot_id() == right.boot_id();
-}
-
 bool HaveSamePidNamespace(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
   return HaveSameBoot(left, right) && !left.pid_namespace().empty() &&
          left.pid_namespace() == right.pid_namespace();
@@ -56,9 +52,8 @@ bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocatio
          left.directory_birth_time_ns() == right.directory_birth_time_ns();
 }
 
-bool HaveSameLock(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
-  return HaveSameBoot(left, right) && HaveSameDirectory(left, right) &&
-         left.directory_device() == right.directory_device();
+bool HaveSameBoot(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
+  return !left.boot_id().empty() && left.boot_id() == right.boot_id();
 }
 
 FileDescriptor LockDirectory(const fs::path& directory) {
@@ -97,13 +92,16 @@ bool HasProcessExited(const pb::NodeRecord& node, const pb::ProcessLocation& loc
 
 bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocation& location) {
   const pb::ProcessLocation& old_location = predecessor.location();
-  if (HaveSameLock(old_location, location)) return true;
+  const bool has_same_directory = HaveSameDirectory(old_location, location);
   if (HaveSameBoot(old_location, location)) {
+    // The predecessor held the directory's lock.
+    if (has_same_directory && old_location.directory_device() == location.directory_device()) {
+      return true;
+    }
     const auto pid = static_cast<pid_t>(predecessor.pid());
     return HaveSamePidNamespace(old_location, location) && (pid == getpid() || HasPidExited(pid));
   }
-  return HaveSameDirectory(old_location, location) &&
-         !HaveDifferentHardware(old_location, location);
+  return has_same_directory && !HaveDifferentHardware(old_location, location);
 }
 
 }  // namespace flashvec

@@ -17,9 +17,8 @@ pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory);
 // False for a state directory and a copy of its files.
 bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocation& right);
 
-// Whether both processes locked the same state directory in the same boot. They then never ran at
-// the same time.
-bool HaveSameLock(const pb::ProcessLocation& left, const pb::ProcessLocation& right);
+// Whether both processes ran under the same running kernel. A machine and its clone never do.
+bool HaveSameBoot(const pb::ProcessLocation& left, const pb::ProcessLocation& right);
 
 // Whether the process of `node` ran in the PID namespace of the caller's `location`, and has
 // exited.

@@ -25,7 +25,6 @@ TEST(ProcessLocationTest, DistinguishesARebootFromAnotherMachine) {
     location.set_directory_device(7);
     if (!has_same_directory) location.set_directory_birth_time_ns(4);
     EXPECT_EQ(HasProcessStopped(predecessor, location), has_same_directory);
-    EXPECT_FALSE(HaveSameLock(predecessor.location(), location));
     location.set_hardware_addresses(0, "b");
     EXPECT_FALSE(HasProcessStopped(predecessor, location));
     // A container has only its volume.

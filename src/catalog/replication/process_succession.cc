@@ -23,13 +23,11 @@ pb::NodeRecord DescribeProcess(const pb::NodeRecord& node) {
   process.set_pid(node.pid());
   process.set_incarnation(node.incarnation());
   process.mutable_addresses()->set_grpc(node.addresses().grpc());
-  if (node.has_location()) *process.mutable_location() = node.location();
+  *process.mutable_location() = node.location();
   return process;
 }
 
 bool ClaimsVoteOf(const pb::NodeRecord& node, uint64_t incarnation) {
-  // The cluster record names no process of an earlier release.
-  if (!node.has_location()) return incarnation == 0;
   const auto is_stopped_predecessor = [&](const pb::NodeRecord& process) {
     return process.incarnation() == incarnation && process.is_withdrawn();
   };

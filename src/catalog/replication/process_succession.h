@@ -41,6 +41,7 @@ class ProcessSuccession {
   // To be called whenever the newest `cluster` record changes, and periodically.
   void Update(const pb::ClusterRecord& cluster);
 
+  const pb::NodeRecord& identity() const { return identity_; }
   pb::SyncMessage::Role role() const { return role_; }
   // The incarnation that `cluster` names for the node id, or 0.
   uint64_t member_incarnation() const { return member_incarnation_; }

@@ -6,6 +6,9 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
+#include "catalog/records.h"
+#include "catalog/replication/process_location.h"
+
 namespace flashvec {
 namespace {
 
@@ -35,7 +38,10 @@ pb::IndexRecord CopyIndex(const CatalogRecords& records) {
 CatalogSimulation::CatalogSimulation(int node_count, uint64_t seed, PlantedBug bug)
     : bug_(bug), random_(seed) {
   for (int index = 0; index < node_count; ++index) node_names_.push_back(absl::StrCat("n", index));
-  for (const std::string& name : node_names_) processes_[name].node_id = name;
+  for (const std::string& name : node_names_) {
+    processes_[name].node_id = name;
+    processes_[name].directory_inode = HashBytes(name);
+  }
   process_names_ = node_names_;
   process_names_.insert(process_names_.end(), {"c0", "c1"});
   endpoint_names_ = process_names_;
@@ -60,6 +66,11 @@ void CatalogSimulation::EnableMembershipFaults() {
 void CatalogSimulation::EnableQuotaFaults() {
   EnableMembershipFaults();
   has_quota_faults_ = true;
+}
+
+void CatalogSimulation::EnableCloneFaults() {
+  EnableMembershipFaults();
+  has_clone_faults_ = true;
 }
 
 const std::string& CatalogSimulation::DrawName(const std::vector<std::string>& names) {
@@ -123,10 +134,16 @@ void CatalogSimulation::StartCopy(const std::string& name, const std::string& or
                                   bool is_clone) {
   const Process& source = processes_.at(original);
   Process& process = processes_.at(name);
-  process.is_clone = is_clone;
+  process.directory_inode = is_clone ? source.directory_inode : HashBytes(name);
+  process.boot_count += static_cast<int>(is_clone);
   process.node_id = source.node_id;
   process.disk_history = source.disk_history;
   process.saved_process = source.saved_process;
+  StartProcess(name);
+}
+
+void CatalogSimulation::Reboot(const std::string& name) {
+  ++processes_.at(name).boot_count;
   StartProcess(name);
 }
 
@@ -144,6 +161,11 @@ void CatalogSimulation::CutLink(const std::string& name, const std::string& othe
   cut_links_.insert({{name, other_name}, {other_name, name}});
 }
 
+void CatalogSimulation::RestoreEtcd(const Catalog& snapshot) {
+  etcd_ = snapshot;
+  leader_incarnation_ = 0;
+}
+
 void CatalogSimulation::EndFaults() {
   cut_links_.clear();
   is_network_slow_ = false;
@@ -157,6 +179,7 @@ void CatalogSimulation::EndFaults() {
 void CatalogSimulation::InjectMembershipFault() {
   switch (random_.NextBelow(3)) {
     case 0: {
+      if (has_clone_faults_) return Reboot(DrawName(node_names_));
       const std::string& original = DrawName(node_names_);
       return StartCopy(DrawEvent(0.5) ? "s0" : "s1", original);
     }
@@ -173,6 +196,46 @@ void CatalogSimulation::InjectMembershipFault() {
       EndFaults();
       return RunUntilTransition(seconds(3));
   }
+}
+
+void CatalogSimulation::InjectCloneFault() {
+  if (DrawEvent(0.7)) {
+    EndFaults();
+    Run(seconds(8));
+  }
+  // The original is the registered process, which may itself be a clone.
+  const std::string original_name = last_node_records_.at("n0")->addresses().grpc();
+  std::vector<std::string> machine_names = {"n0", "s0", "s1"};
+  std::erase(machine_names, original_name);
+  const std::string clone_name = DrawName(machine_names);
+  // A paused leader does not name the clone.
+  const Duration start_duration = milliseconds(random_.NextBelow(DrawEvent(0.7) ? 1500 : 8000));
+  if (DrawEvent(0.5)) {
+    for (const char* name : {"c0", "c1"}) processes_.at(name).resume_time = time_ + start_duration;
+  }
+  if (processes_.at(clone_name).node_id == "n0" && DrawEvent(0.3)) {
+    // Its disk is an old one.
+    Reboot(clone_name);
+  } else {
+    StartCopy(clone_name, original_name, /*is_clone=*/true);
+  }
+  if (DrawEvent(0.1)) Reboot(DrawName(node_names_));
+  if (DrawEvent(0.1)) {
+    for (const char* name : {"c0", "c1"}) Crash(name);
+    for (const std::string& name : node_names_) Reboot(name);
+  }
+  if (DrawEvent(0.1)) return;
+  if (DrawEvent(0.5)) Run(start_duration / 2);
+  std::vector<std::string> original_side = {original_name};
+  std::vector<std::string> clone_side = {clone_name};
+  for (const std::string& name : endpoint_names_) {
+    if (name == original_name || name == clone_name) continue;
+    (DrawEvent(0.5) ? original_side : clone_side).push_back(name);
+  }
+  for (const std::string& name : original_side) {
+    for (const std::string& other_name : clone_side) CutLink(name, other_name);
+  }
+  Run(milliseconds(random_.NextBelow(15'000)));
 }
 
 void CatalogSimulation::InjectQuotaFault() {
@@ -196,6 +259,7 @@ void CatalogSimulation::InjectQuotaFault() {
 }
 
 void CatalogSimulation::InjectFault() {
+  if (has_clone_faults_ && DrawEvent(0.4)) InjectCloneFault();
   if (has_membership_faults_ && DrawEvent(0.4)) InjectMembershipFault();
   switch (random_.NextBelow(10)) {
     case 0:
@@ -248,8 +312,7 @@ void CatalogSimulation::LoseData() {
     store_.records = draw_old_state(etcd_history_);
   } else if (DrawEvent(0.6)) {
     damaged_copy_ = kEtcd;
-    etcd_ = draw_old_state(etcd_history_);
-    leader_incarnation_ = 0;
+    RestoreEtcd(draw_old_state(etcd_history_));
   } else {
     damaged_copy_ = DrawName(node_names_);
     auto& history = processes_.at(damaged_copy_).disk_history;
@@ -272,12 +335,13 @@ void CatalogSimulation::StartProcess(const std::string& name) {
     identity.set_id(process.node_id);
     identity.set_incarnation(incarnation);
     identity.mutable_addresses()->set_grpc(name);
-    identity.mutable_location()->set_boot_id(name);
-    identity.mutable_location()->set_directory_inode(HashBytes(name));
-    succession.emplace(identity, process.saved_process, [this, name](const pb::NodeRecord& other) {
-      return other.addresses().grpc() == name || processes_.at(name).is_clone ||
-             bug_ == PlantedBug::kPresumeThatAnEarlierProcessHasStopped;
-    });
+    identity.mutable_location()->set_boot_id(absl::StrCat(name, "/", process.boot_count));
+    identity.mutable_location()->set_directory_inode(process.directory_inode);
+    succession.emplace(identity, process.saved_process,
+                       [this, identity](const pb::NodeRecord& other) {
+                         return HasProcessStopped(other, identity.location()) ||
+                                bug_ == PlantedBug::kPresumeThatAnEarlierProcessHasStopped;
+                       });
   }
   process.memory = std::make_unique<Memory>(
       Memory{.incarnation = incarnation,
@@ -318,7 +382,9 @@ void CatalogSimulation::RunStep() {
       RunNode(name, memory);
     }
   }
-  if (has_membership_faults_ && damaged_copy_ == kEtcd) ExcludeChangesAfterTripleLoss();
+  if (has_membership_faults_ && !has_clone_faults_ && damaged_copy_ == kEtcd) {
+    ExcludeChangesAfterTripleLoss();
+  }
   CheckInvariant();
 }
 
@@ -362,6 +428,10 @@ void CatalogSimulation::DeliverPacket(Packet packet) {
   if (bug_ == PlantedBug::kRecoverWithoutNodes && replica.is_leader()) {
     packet.message.clear_records();
     packet.message.clear_known_versions();
+  }
+  if (bug_ == PlantedBug::kCountUnnamedProcessAsFenced) packet.message.clear_is_unfenced();
+  if (bug_ == PlantedBug::kIgnoreGrantsToUnnamedProcesses) {
+    packet.message.clear_has_granted_to_unnamed_process();
   }
   if (replica.ReceiveMessage(packet.message, now).ok() && packet.is_request) {
     SendPacket(
@@ -523,7 +593,16 @@ void CatalogSimulation::UpdateCluster(Memory& memory, LeaseTime now) {
   };
   if (auto cluster = PlanClusterChange(etcd_, memory.replica, kEvictionDelay, has_stopped, now)) {
     if (bug_ == PlantedBug::kChangeMembersInOneStep) cluster->clear_previous_members();
-    WriteRecord(memory, *std::move(cluster), etcd_.cluster);
+    if (bug_ == PlantedBug::kNameSuccessorAsFenced) {
+      for (auto& [node_id, process] : *cluster->mutable_node_processes()) {
+        process.clear_is_unfenced();
+      }
+    }
+    const bool tolerates_clone =
+        cluster->members_size() >= 3 || !ContainsNode(cluster->members(), "n0");
+    if (!has_clone_faults_ || tolerates_clone) {
+      WriteRecord(memory, *std::move(cluster), etcd_.cluster);
+    }
   }
   if (!are_copies_stopped_) return;
   for (const std::string& node_id : etcd_.leased_nodes) {

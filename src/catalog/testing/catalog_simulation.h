@@ -33,6 +33,9 @@ enum class PlantedBug {
   kPresumeThatAnEarlierProcessHasStopped,
   kPresumeThatASilentMemberHasStopped,
   kDeleteRegistrationKey,
+  kNameSuccessorAsFenced,
+  kCountUnnamedProcessAsFenced,
+  kIgnoreGrantsToUnnamedProcesses,
 };
 
 class CatalogSimulation {
@@ -49,12 +52,17 @@ class CatalogSimulation {
   void EnableMembershipFaults();
   // Likewise, and restarts while etcd is full replace the losses of data.
   void EnableQuotaFaults();
+  // The random faults then include shutdowns, evictions, reboots, power failures of all machines,
+  // and block-level clones of "n0" on both spare machines. "n0" is never one of two members.
+  void EnableCloneFaults();
   // Starts a process with the id and a copy of the disk of the process `original`.
   // A clone takes `original` for its own machine before a reboot.
   void StartCopy(const std::string& name, const std::string& original, bool is_clone = false);
   // The operator stops the spare machines, restarts the nodes and runs `remove-node --force`.
   void StopCopies();
   void StartProcess(const std::string& name);
+  // Starts the process in a new boot of its machine, without a shutdown.
+  void Reboot(const std::string& name);
   void ShutDown(const std::string& name);
 
   void Run(Duration duration);
@@ -63,12 +71,15 @@ class CatalogSimulation {
   void Crash(const std::string& name);
   void Isolate(const std::string& name);
   void CutLink(const std::string& name, const std::string& other_name);
+  const Catalog& etcd() const { return etcd_; }
+  void RestoreEtcd(const Catalog& snapshot);
   void EndFaults();
 
   // Not OK once a node has held a lease without an acknowledged change.
   const absl::Status& violation() const { return violation_; }
   size_t GetAcknowledgedCount() const { return acknowledged_ids_.size() + excluded_change_count_; }
   // The acknowledged changes that violation() ignores, because three copies lacked them at once.
+  // Always 0 with EnableCloneFaults.
   size_t GetExcludedChangeCount() const { return excluded_change_count_; }
   // Returns process names.
   NodeIdSet ListServingNodes() const;
@@ -106,7 +117,8 @@ class CatalogSimulation {
 
   struct Process {
     std::string node_id = kLeaderId;
-    bool is_clone = false;
+    int boot_count = 0;
+    uint64_t directory_inode = 0;
     double clock_rate = 1;
     Duration resume_time{0};
     std::unique_ptr<Memory> memory;
@@ -134,6 +146,7 @@ class CatalogSimulation {
   void LoseData();
   void InjectMembershipFault();
   void InjectQuotaFault();
+  void InjectCloneFault();
 
   void RunStep();
   void SendPacket(Packet packet);
@@ -158,6 +171,7 @@ class CatalogSimulation {
   uint64_t last_id_ = 0;
   bool has_membership_faults_ = false;
   bool has_quota_faults_ = false;
+  bool has_clone_faults_ = false;
   bool is_etcd_full_ = false;
   bool are_copies_stopped_ = false;
   bool is_network_slow_ = false;

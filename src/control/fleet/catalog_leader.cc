@@ -55,10 +55,7 @@ bool HaveAllMembersLostTheCatalog(const CatalogReplica& replica, const Catalog& 
     const pb::NodeRecord* node = catalog.FindNode(node_id);
     const uint64_t incarnation = GetMemberIncarnation(cluster, node_id);
     if (report.incarnation == 0) return false;
-    // The cluster record names no process of an earlier release.
-    if (report.incarnation == incarnation || (node != nullptr && !node->has_location())) {
-      return true;
-    }
+    if (report.incarnation == incarnation) return true;
     return report.has_disk_copy &&
            (incarnation == 0 || node == nullptr ||
             HaveSameDirectory(cluster.node_processes().at(node_id).location(), node->location()));
@@ -80,12 +77,11 @@ bool IsLostInRestore(const pb::IndexRecord& index, const pb::ClusterRecord& clus
 }
 
 void UnpublishAllTags(pb::IndexRecord& index) {
-  const bool has_untagged_version = index.tags().contains("");
   while (!index.tags().empty()) {
     CHECK_OK(UnpublishTag(index, std::string(index.tags().begin()->first)));
   }
-  // The next untagged build cannot compare its embedding space with that of a missing version.
-  if (has_untagged_version) index.set_last_default_version(0);
+  // The next build cannot be compared with a missing version.
+  for (auto& [model_tag, tag] : *index.mutable_unpublished_tags()) tag.clear_last_served_version();
 }
 
 // An evicted node stays in `down_seconds` until it is removed.
@@ -317,7 +313,7 @@ absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
       return replica.IsSilent(node_id, now);
     };
     missing_members = ListMembersExcept(*replica.records().cluster, has_answered);
-    return HasQuorum(*replica.records().cluster, Quorum::kWrite, has_answered) &&
+    return replica.HasPeerQuorum(*replica.records().cluster, Quorum::kWrite, has_answered) &&
            (now - start_time >= kProbeStragglerTimeout ||
             std::ranges::all_of(missing_members, is_silent));
   };
@@ -333,6 +329,12 @@ absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
         absl::StrAppend(&message, "; ", DescribeMissingVote(*catalog.cluster, node_id));
         return;
       }
+      const NodeIdSet unfenced_members =
+          ListMembersExcept(*catalog.cluster, [&](const std::string& node_id) {
+            return missing_members.contains(node_id) ||
+                   !replica.IsPeerUnfenced(node_id, *catalog.cluster);
+          });
+      message += DescribeUnfencedVotes(*catalog.cluster, unfenced_members);
     });
     return absl::FailedPreconditionError(message);
   }

@@ -28,12 +28,14 @@ bool IsListedAsMember(const pb::ClusterRecord& cluster, const std::string& node_
          ContainsNode(cluster.previous_members(), node_id);
 }
 
-// The shutdown of a process without a vote says nothing about the member's process.
+// The shutdown of an unfenced process, or of one without a vote, says nothing about the member's
+// other processes.
 bool HasShutDown(const Catalog& catalog, const std::string& node_id) {
   if (!catalog.HasNodeShutDown(node_id)) return false;
   const pb::NodeRecord& node = *catalog.FindNode(node_id);
   const uint64_t incarnation = GetMemberIncarnation(*catalog.cluster, node_id);
-  return node.incarnation() == incarnation || ClaimsVoteOf(node, incarnation);
+  return (node.incarnation() == incarnation || ClaimsVoteOf(node, incarnation)) &&
+         !IsProcessUnfenced(*catalog.cluster, node);
 }
 
 // Returns OK if no process can hold a lease as the member `node_id`.
@@ -211,8 +213,10 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   if (has_rejoined) return absl::OkStatus();
   if (is_available) {
     const pb::NodeRecord& node = *catalog.FindNode(node_id);
-    const bool lacks_vote = node.has_location() && IsListedAsMember(*catalog.cluster, node_id) &&
-                            node.incarnation() != GetMemberIncarnation(*catalog.cluster, node_id);
+    const bool lacks_vote =
+        IsListedAsMember(*catalog.cluster, node_id) &&
+        (node.incarnation() != GetMemberIncarnation(*catalog.cluster, node_id) ||
+         IsMemberUnfenced(*catalog.cluster, node_id));
     return request.force() && lacks_vote ? ReplaceMemberProcess(leader, node, key)
                                          : CreateRunningNodeError(node_id);
   }

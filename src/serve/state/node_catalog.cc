@@ -21,14 +21,10 @@ using google::protobuf::util::MessageDifferencer;
 constexpr std::chrono::seconds kRetryInterval(1);
 
 CatalogReplica CreateReplica(const pb::NodeRecord& identity, const CatalogDirectory& directory) {
-  const std::optional<CatalogRecords> disk_copy = directory.ReadRecords();
-  const auto has_stopped = [&identity,
-                            has_disk_copy = disk_copy.has_value()](const pb::NodeRecord& process) {
-    if (process.has_location()) return HasProcessStopped(process, identity.location());
-    // An earlier release records no location.
-    return has_disk_copy || process.addresses().grpc() == identity.addresses().grpc();
+  const auto has_stopped = [&identity](const pb::NodeRecord& process) {
+    return HasProcessStopped(process, identity.location());
   };
-  return {identity.id(), identity.incarnation(), disk_copy, GetLeaseTime(),
+  return {identity.id(), identity.incarnation(), directory.ReadRecords(), GetLeaseTime(),
           ProcessSuccession(identity, directory.ReadProcess(), has_stopped)};
 }
 
