@@ -1,2 +1,3 @@
 flashvec_add_module(build flashvec_catalog flashvec_rpc flashvec_storage flashvec_writelog)
 target_link_libraries(probe_model_benchmark PRIVATE absl::flags_parse)
+target_link_libraries(compaction_benchmark PRIVATE absl::flags_parse)

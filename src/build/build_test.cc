@@ -73,10 +73,11 @@ TEST_F(BuildTest, VersionNeedsOnlyItsOwnKeysAndHasEachIdOnce) {
   EXPECT_EQ(report.entry_count, CountEntries(build.manifest));
   EXPECT_GT(report.entry_count, 2 * report.primary_count);
   std::vector<uint64_t> exported;
-  ASSERT_OK(ExportPrimaryIds(*store_, build.manifest, 2, [&](std::span<const uint64_t> ids) {
-    exported.insert(exported.end(), ids.begin(), ids.end());
-    return absl::OkStatus();
-  }));
+  ASSERT_OK(ExportLiveIds(*store_, build.manifest, WriteOverlay(0), 2,
+                          [&](std::span<const uint64_t> ids) {
+                            exported.insert(exported.end(), ids.begin(), ids.end());
+                            return absl::OkStatus();
+                          }));
   std::ranges::sort(exported);
   EXPECT_EQ(exported, MakeRowIndices(3'000));
 }

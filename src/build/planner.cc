@@ -8,8 +8,10 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/calibration/calibration.h"
+#include "build/compaction/compaction.h"
 #include "build/planning/build_history.h"
 #include "build/planning/stage_builder.h"
+#include "build/stages/merge_writes.h"
 #include "build/stages/stages.h"
 #include "build/task/shuffle.h"
 #include "index/attributes/attribute_tuple.h"
@@ -101,9 +103,16 @@ absl::StatusOr<StagePlan> PlanShuffleStage(BuildHistory& history) {
 
 absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
   const pb::BuildLayout& layout = history.layout();
+  if (IsCompactionStageNext(history)) return PlanCompactionStage(history);
   switch (history.GetLastStageKind()) {
     case pb::STAGE_PIN:
-      return PlanScanStage(history);
+      return MergesWrites(history.spec()) && history.stage_count() == 1
+                 ? PlanRouteWritesStage(history)
+                 : PlanScanStage(history);
+    case pb::STAGE_ROUTE_WRITES:
+      return PlanMergeWritesStage(history);
+    case pb::STAGE_MERGE_WRITES:
+      return PlanPinMergedRowsStage(history, pb::TASK_PIN);
     case pb::STAGE_SCAN:
       return layout.id_bucket_count() > 0 ? PlanCheckIdsStage(history)
                                           : PlanCheckSpaceStage(history);

@@ -6,7 +6,9 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/audit/audit_tasks.h"
+#include "build/compaction/compaction_tasks.h"
 #include "build/stages/exact_neighbors.h"
+#include "build/stages/merge_writes.h"
 #include "build/stages/query_assignment.h"
 #include "build/stages/stages.h"
 #include "build/task/build_error.h"
@@ -21,6 +23,9 @@ using TaskFunction = absl::Status (*)(TaskContext&);
 
 constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_PIN, RunPinTask},
+    {pb::TASK_ROUTE_ROWS, RunRouteRowsTask},
+    {pb::TASK_ROUTE_WRITES, RunRouteWritesTask},
+    {pb::TASK_MERGE_WRITES, RunMergeWritesTask},
     {pb::TASK_SCAN, RunScanTask},
     {pb::TASK_CHECK_IDS, RunCheckIdsTask},
     {pb::TASK_CHECK_SPACE, RunCheckSpaceTask},
@@ -50,6 +55,17 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_CALIBRATE, RunCalibrateTask},
     {pb::TASK_CHECK_INPUTS, RunCheckInputsTask},
     {pb::TASK_SHUFFLE, RunShuffleTask},
+    {pb::TASK_PIN_COMPACTION, RunPinCompactionTask},
+    {pb::TASK_WIDEN_CODEC, RunWidenCodecTask},
+    {pb::TASK_READ_ENTRIES, RunReadEntriesTask},
+    {pb::TASK_JOIN_ENTRIES, RunJoinEntriesTask},
+    {pb::TASK_SEARCH_LIVE_ROWS, RunSearchLiveRowsTask},
+    {pb::TASK_PROPOSE_ENTRIES, RunProposeEntriesTask},
+    {pb::TASK_REPACK, RunRepackTask},
+    {pb::TASK_UPDATE_ROUTER, RunUpdateRouterTask},
+    {pb::TASK_MEASURE_COUNTS, RunMeasureCountsTask},
+    {pb::TASK_SCALE_COUNTS, RunScaleCountsTask},
+    {pb::TASK_CHECK_RECALL, RunCheckRecallTask},
     {pb::TASK_MEASURE_ANSWERS, RunMeasureAnswersTask},
     {pb::TASK_SEARCH_EXACTLY, RunSearchExactlyTask},
 };

@@ -63,15 +63,6 @@ void AddKnotIndices(const pb::ProbeModel& model, uint32_t k, std::set<uint32_t>&
   if (upper->k() > k) indices.insert(upper - model.knots().begin() - 1);
 }
 
-void ScaleCounts(double factor, pb::ProbeKnot& knot) {
-  const auto increase = static_cast<float>(PortableLog2(factor));
-  pb::ProbeLink& link = *knot.mutable_link();
-  for (float& log_count : *link.mutable_log_counts()) log_count += increase;
-  link.set_min_log_count(link.min_log_count() + increase);
-  knot.set_max_list_count(static_cast<uint32_t>(std::ceil(factor * knot.max_list_count())));
-  knot.set_group_count(static_cast<uint32_t>(std::ceil(factor * knot.group_count())));
-}
-
 void RaiseKnots(const std::set<uint32_t>& indices, pb::CalibrationState& state) {
   uint32_t min_group_count = 0;
   for (uint32_t index = 0; pb::ProbeKnot& knot : *state.mutable_model()->mutable_knots()) {
@@ -271,6 +262,15 @@ absl::Status CheckMissedRequest(const pb::ExclusionLimit& request, Samples sampl
 }
 
 }  // namespace
+
+void ScaleCounts(double factor, pb::ProbeKnot& knot) {
+  const auto increase = static_cast<float>(PortableLog2(factor));
+  pb::ProbeLink& link = *knot.mutable_link();
+  for (float& log_count : *link.mutable_log_counts()) log_count += increase;
+  link.set_min_log_count(link.min_log_count() + increase);
+  knot.set_max_list_count(static_cast<uint32_t>(std::ceil(factor * knot.max_list_count())));
+  knot.set_group_count(static_cast<uint32_t>(std::ceil(factor * knot.group_count())));
+}
 
 // A sample has one curve for each of GetGateKs, one for the smallest k with the most exclusions,
 // one for each of GetKsBelowRange, and possibly those of MeasureExclusionsBelowRange. Each has at

@@ -24,4 +24,7 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
 absl::StatusOr<bool> ApplyGate(std::span<const pb::QuerySample* const> samples,
                                const CalibrationAttempt& attempt, pb::CalibrationState& state);
 
+// Multiplies the counts of lists and groups that `knot` gives every query.
+void ScaleCounts(double factor, pb::ProbeKnot& knot);
+
 }  // namespace flashvec

@@ -28,6 +28,8 @@ ProgressRange GetStageRange(const BuildHistory& history, pb::StageKind kind, siz
   };
   switch (kind) {
     case pb::STAGE_PIN:
+    case pb::STAGE_ROUTE_WRITES:
+    case pb::STAGE_MERGE_WRITES:
       return {0, 0};
     case pb::STAGE_SCAN:
       return {0, kTrainProgress};

@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "build/stages/merge_writes.h"
 #include "build/task/task_limits.h"
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/group_summary.h"
@@ -32,11 +33,16 @@ void SetQuantiles(std::span<const uint64_t> codes, AttributeColumns& columns) {
   }
 }
 
+// The limits of attributes apply only to files, because an acknowledged write cannot be refused.
+bool MayHaveWrittenValues(const pb::BuildSpec& spec) {
+  return spec.has_base_manifest() || spec.has_rebuilt_manifest() || MergesWrites(spec);
+}
+
 }  // namespace
 
 AttributeCollector::AttributeCollector(const pb::BuildSpec& spec) {
   for (const std::string& name : spec.input_options().attribute_columns()) {
-    builders_.emplace_back(name);
+    builders_.emplace_back(name, /*limits_strings=*/!MayHaveWrittenValues(spec));
   }
 }
 
@@ -68,7 +74,11 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
   AttributeColumns columns;
   size_t bit_count = 0;
   uint64_t dictionary_bytes = 0;
-  for (const DictionaryBuilder& builder : builders_) {
+  for (DictionaryBuilder& builder : builders_) {
+    // A column keeps its type if writes have removed all of its values.
+    if (builder.empty() && columns.size() < context.layout().attribute_type_keys_size()) {
+      RETURN_IF_ERROR(builder.AddKey(context.layout().attribute_type_keys(columns.size())));
+    }
     pb::AttributeColumn& column = *columns.Add();
     ASSIGN_OR_RETURN(column, builder.BuildColumn());
     bit_count += GetIdWidth(column.max_code());
@@ -78,7 +88,7 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
                                       kDictionaryCopyCount * dictionary_bytes,
                                       "the distinct values of --attribute-columns"));
   SetQuantiles(EncodeAttributes(columns, context.GetVectorFormat(), sample), columns);
-  if (bit_count <= kMaxAttributeBitCount) return columns;
+  if (bit_count <= kMaxAttributeBitCount || MayHaveWrittenValues(context.spec())) return columns;
   return absl::InvalidArgumentError(
       absl::StrFormat("the codes of --attribute-columns need %d bits for each row; the limit is "
                       "%d. Omit a column, or round its values",

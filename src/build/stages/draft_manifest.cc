@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/stages/merge_writes.h"
 #include "build/stages/stage_products.h"
 #include "build/task/stored_rows.h"
 #include "build/verification/list_audit.h"
@@ -87,14 +88,8 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   manifest.set_vector_count(history.layout().vector_count());
   AddInputSource(history.spec(), *manifest.mutable_source());
   AddListOptions(history.spec(), *manifest.mutable_build_options());
-  RETURN_IF_ERROR(AddPartitions(history, manifest));
 
-  ASSIGN_OR_RETURN(const StageOutput* space, history.GetOutput(pb::STAGE_CHECK_SPACE));
-  ASSIGN_OR_RETURN(const pb::Blob row_sample, space->blobs.FindUnique(pb::BLOB_ROW_SAMPLE));
-  // No task reads it, so only this read gets a damaged one recomputed.
-  RETURN_IF_ERROR(reader.Read(row_sample).status());
-  *manifest.mutable_row_sample() = reader.GetObjectRef(row_sample);
-  manifest.set_space_version(space->summaries[0].space_version());
+  RETURN_IF_ERROR(SetRowSample(history, manifest));
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
   for (const pb::Blob& hashes : pin->blobs.Find(pb::BLOB_TRAINED_QUERIES)) {
     // The check of the space may have discarded the live sample.
@@ -107,22 +102,12 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   ASSIGN_OR_RETURN(const auto input, reader.ReadMessage<pb::Snapshot>(snapshot));
   ASSIGN_OR_RETURN(const bool has_signed_ids, HasSignedIds(history));
   manifest.set_has_signed_ids(has_signed_ids);
-  manifest.set_base_revision(history.spec().input_revision());
+  manifest.set_base_revision(history.spec().base_revision());
   manifest.set_has_explicit_ids(input.has_ids());
-  RETURN_IF_ERROR(AddStoredRows(history, input, *manifest.mutable_stored_rows()));
-  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
-  ASSIGN_OR_RETURN(*manifest.mutable_codec(), reader.ReadMessage<pb::Codec>(codec));
-
+  RETURN_IF_ERROR(SetVerifiedLists(history, input, manifest));
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
-  ASSIGN_OR_RETURN(*manifest.mutable_router(),
-                   reader.FindObjectRef(verify->blobs, pb::BLOB_ROUTER));
-  ASSIGN_OR_RETURN(*manifest.mutable_router_directory(),
-                   reader.FindObjectRef(verify->blobs, pb::BLOB_ROUTER_DIRECTORY));
   ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(),
                    reader.FindObjectRef(verify->blobs, pb::BLOB_PARTITION_GRAPH));
-  for (const pb::TaskSummary& summary : verify->summaries) {
-    MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
-  }
   return manifest;
 }
 
@@ -161,22 +146,55 @@ absl::Status SetRowDigest(BuildHistory& history, pb::StoredRows& stored_rows) {
   return absl::OkStatus();
 }
 
-// The verify stage has compared the lists with the stored rows and with these copies of them.
+}  // namespace
+
+void SetVersionIdentity(const pb::BuildSpec& spec, pb::VersionManifest& manifest) {
+  manifest.set_format_version(kFormatVersion);
+  manifest.set_index(spec.index());
+  manifest.set_version(spec.version());
+  manifest.set_model_tag(spec.model_tag());
+  manifest.set_request_id(spec.request_id());
+}
+
+absl::Status SetRowSample(BuildHistory& history, pb::VersionManifest& manifest) {
+  const BlobReader& reader = history.reader();
+  ASSIGN_OR_RETURN(const StageOutput* space, history.GetOutput(pb::STAGE_CHECK_SPACE));
+  ASSIGN_OR_RETURN(const pb::Blob row_sample, space->blobs.FindUnique(pb::BLOB_ROW_SAMPLE));
+  // No task reads it, so only this read gets a damaged one recomputed.
+  RETURN_IF_ERROR(reader.Read(row_sample).status());
+  *manifest.mutable_row_sample() = reader.GetObjectRef(row_sample);
+  manifest.set_space_version(space->summaries[0].space_version());
+  return absl::OkStatus();
+}
+
+absl::Status SetVerifiedLists(BuildHistory& history, const pb::Snapshot& input,
+                              pb::VersionManifest& manifest) {
+  const BlobReader& reader = history.reader();
+  manifest.clear_partitions();
+  manifest.clear_stored_rows();
+  RETURN_IF_ERROR(AddPartitions(history, manifest));
+  RETURN_IF_ERROR(AddStoredRows(history, input, *manifest.mutable_stored_rows()));
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(*manifest.mutable_codec(), reader.ReadMessage<pb::Codec>(codec));
+
+  ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
+  ASSIGN_OR_RETURN(*manifest.mutable_router(),
+                   reader.FindObjectRef(verify->blobs, pb::BLOB_ROUTER));
+  ASSIGN_OR_RETURN(*manifest.mutable_router_directory(),
+                   reader.FindObjectRef(verify->blobs, pb::BLOB_ROUTER_DIRECTORY));
+  *manifest.mutable_id_digest() = SumDigests(*verify, &pb::TaskSummary::id_digest);
+  return absl::OkStatus();
+}
+
 absl::Status CheckSpillCopies(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
-  pb::MultisetDigest sent_rows;
-  pb::MultisetDigest received_rows;
-  for (const pb::TaskSummary& summary : verify->summaries) {
-    MergeDigest(summary.sent_row_digest(), sent_rows);
-    MergeDigest(summary.received_row_digest(), received_rows);
-  }
+  const auto sent_rows = SumDigests(*verify, &pb::TaskSummary::sent_row_digest);
+  const auto received_rows = SumDigests(*verify, &pb::TaskSummary::received_row_digest);
   if (AreDigestsEqual(sent_rows, received_rows)) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "the ", received_rows.count(), " spill copies that partitions received are not the ",
       sent_rows.count(), " copies of stored rows that they sent"));
 }
-
-}  // namespace
 
 absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history) {
   const pb::BuildSpec& spec = history.spec();
@@ -218,12 +236,14 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
       !AreDigestsEqual(manifest.stored_rows().row_digest(), scan.row_digest())) {
     return absl::FailedPreconditionError("the stored rows are not the rows of the input snapshot");
   }
+  if (MergesWrites(spec)) {
+    ASSIGN_OR_RETURN(const pb::MultisetDigest live_rows, GetMergedRowDigest(history));
+    if (!AreDigestsEqual(live_rows, scan.row_digest())) {
+      return absl::FailedPreconditionError("the scanned rows are not the rows of merge-writes");
+    }
+  }
   if (!spec.has_base_manifest()) RETURN_IF_ERROR(CheckSpillCopies(history));
-  manifest.set_format_version(kFormatVersion);
-  manifest.set_index(spec.index());
-  manifest.set_version(spec.version());
-  manifest.set_model_tag(spec.model_tag());
-  manifest.set_request_id(spec.request_id());
+  SetVersionIdentity(spec, manifest);
   *manifest.mutable_promise() = spec.promise();
   if (spec.has_home_skipped_share()) {
     manifest.set_home_skipped_share(spec.home_skipped_share());

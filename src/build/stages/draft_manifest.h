@@ -28,4 +28,18 @@ absl::Status AddPartitionGraph(BuildHistory& history, pb::VersionManifest& manif
 // damaged output is recomputed.
 absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history);
 
+// The steps of AssembleDraftManifest that a compaction shares.
+
+// Sets the format, and what names the version and its request.
+void SetVersionIdentity(const pb::BuildSpec& spec, pb::VersionManifest& manifest);
+// Sets the results of the check-space stage.
+absl::Status SetRowSample(BuildHistory& history, pb::VersionManifest& manifest);
+// Sets the codec, lists, router and stored rows, and the digest of the primaries that were read
+// back.
+absl::Status SetVerifiedLists(BuildHistory& history, const pb::Snapshot& input,
+                              pb::VersionManifest& manifest);
+// The verify stage has compared the lists with the stored rows and with the copies that other
+// partitions sent. Returns FAILED_PRECONDITION unless those copies are stored rows too.
+absl::Status CheckSpillCopies(BuildHistory& history);
+
 }  // namespace flashvec

@@ -164,9 +164,10 @@ struct NeighborList {
 using NeighborLists = std::map<std::pair<uint64_t, uint64_t>, NeighborList>;
 
 // Skips the candidates of searches that `lists` lacks.
-absl::Status ReduceCandidates(const TaskContext& context, const NeighborLists& lists) {
+absl::Status ReduceCandidates(const TaskContext& context, pb::BlobKind kind,
+                              const NeighborLists& lists) {
   if (lists.empty()) return absl::OkStatus();
-  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(pb::BLOB_NEIGHBORS), [&](Record record) {
+  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind), [&](Record record) {
     ASSIGN_OR_RETURN(const uint64_t query, ConsumeVarint(record.payload));
     ASSIGN_OR_RETURN(const uint64_t search_index, ConsumeVarint(record.payload));
     const auto list = lists.find({query, search_index});
@@ -212,8 +213,9 @@ absl::Status RunBoundQueriesTask(TaskContext& context) {
   return context.WriteMessage(pb::BLOB_QUERY_BLOCK, context.input().first_key(), block);
 }
 
-absl::StatusOr<NeighborCandidateWriter> NeighborCandidateWriter::Create(TaskContext& context) {
-  NeighborCandidateWriter writer(context);
+absl::StatusOr<NeighborCandidateWriter> NeighborCandidateWriter::Create(TaskContext& context,
+                                                                        pb::BlobKind kind) {
+  NeighborCandidateWriter writer(context, kind);
   ASSIGN_OR_RETURN(writer.blocks_, context.ReadMessages<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK));
   ASSIGN_OR_RETURN(writer.denylist_, Denylist::Read(context.store(), context.spec().denylist()));
   return writer;
@@ -226,7 +228,7 @@ absl::Status NeighborCandidateWriter::AddBatch(const InputBatch& batch) {
   if (allowed && !allowed->ids.empty()) {
     allowed_search.emplace(context_.spec().metric(), allowed->vectors, allowed->ids);
   }
-  for (uint32_t query = 0; query < context_.layout().query_count();
+  for (uint32_t query = context_.input().first_key(); query < context_.layout().query_count();
        query += kCalibrationBlockSize) {
     RETURN_IF_ERROR(context_.CheckCancelled());
     if (!allowed || !GetSpec(context_, query).skips_denied_ids) {
@@ -240,7 +242,8 @@ absl::Status NeighborCandidateWriter::AddBatch(const InputBatch& batch) {
 
 absl::Status NeighborCandidateWriter::SearchQueries(uint32_t first_query,
                                                     const BoundedSearch& search) {
-  const pb::QueryBlock& block = blocks_[first_query / kQueryBlockSize];
+  const pb::QueryBlock& block =
+      blocks_[(first_query - context_.input().first_key()) / kQueryBlockSize];
   const int begin = first_query % kQueryBlockSize;
   const int end = std::min<int>(block.bound_ids_size(), begin + kCalibrationBlockSize);
   std::vector<ExactNeighbor> bounds;
@@ -296,14 +299,14 @@ uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query) {
   return query / layout.queries_per_task();
 }
 
-absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context) {
+absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context, pb::BlobKind kind) {
   const size_t depth = GetSpec(context, context.input().first_key()).depth;
   GroundTruth exact_neighbors(context.input().key_count());
   NeighborLists lists;
   for (uint32_t query = context.input().first_key(); auto& neighbors : exact_neighbors) {
     lists[{query++, 0}] = {depth, &neighbors};
   }
-  RETURN_IF_ERROR(ReduceCandidates(context, lists));
+  RETURN_IF_ERROR(ReduceCandidates(context, kind, lists));
   return exact_neighbors;
 }
 
@@ -321,7 +324,7 @@ absl::StatusOr<std::vector<std::vector<FilterCase>>> ReadFilterCases(
     }
     ++query;
   }
-  RETURN_IF_ERROR(ReduceCandidates(context, lists));
+  RETURN_IF_ERROR(ReduceCandidates(context, pb::BLOB_NEIGHBORS, lists));
   return cases_by_query;
 }
 

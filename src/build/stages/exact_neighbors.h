@@ -26,18 +26,19 @@ namespace flashvec {
 // Writes the BLOB_QUERY_BLOCK that starts at the task's first key.
 absl::Status RunBoundQueriesTask(TaskContext& context);
 
-// Writes BLOB_NEIGHBORS for the task's query blocks.
+// Writes the candidates for the task's query blocks, which start at its first key.
 class NeighborCandidateWriter {
  public:
   // `context` must outlive the writer.
-  static absl::StatusOr<NeighborCandidateWriter> Create(TaskContext& context);
+  static absl::StatusOr<NeighborCandidateWriter> Create(TaskContext& context,
+                                                        pb::BlobKind kind = pb::BLOB_NEIGHBORS);
 
   absl::Status AddBatch(const InputBatch& batch);
   absl::Status Flush() { return writer_.Flush(); }
 
  private:
-  explicit NeighborCandidateWriter(TaskContext& context)
-      : context_(context), writer_(context, pb::BLOB_NEIGHBORS) {}
+  NeighborCandidateWriter(TaskContext& context, pb::BlobKind kind)
+      : context_(context), writer_(context, kind) {}
 
   // Searches for up to kCalibrationBlockSize queries.
   absl::Status SearchQueries(uint32_t first_query, const BoundedSearch& search);
@@ -56,7 +57,8 @@ class NeighborCandidateWriter {
 uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query);
 
 // Reduces the candidates of the queries that are the task's keys.
-absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context);
+absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context,
+                                               pb::BlobKind kind = pb::BLOB_NEIGHBORS);
 // The same under their sampled filters, which are in `block`.
 absl::StatusOr<std::vector<std::vector<FilterCase>>> ReadFilterCases(
     const TaskContext& context, const pb::QueryBlock& block, const AttributeColumns& columns);

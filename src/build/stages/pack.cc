@@ -1,3 +1,5 @@
+#include "build/stages/pack.h"
+
 #include <bit>
 #include <numeric>
 #include <string>
@@ -60,11 +62,31 @@ std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRe
   return lists;
 }
 
-// The preconditions of FillLists and EncodeList that a faulty spill task could break.
-absl::Status ValidateProposals(const Codec& codec, const pb::ListModel& model,
+absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& context,
+                           std::string& router_sections, pb::PartitionGraph& graph) {
+  ASSIGN_OR_RETURN(const auto model, context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
+  ASSIGN_OR_RETURN(const auto shifts,
+                   context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
+  RETURN_IF_ERROR(RequireConsistentMessage(shifts, HasLists(model, shifts)));
+  ASSIGN_OR_RETURN(ReceivedProposals received, ReadProposals(context, partition));
+  RETURN_IF_ERROR(ValidateProposals(
+      codec, std::reduce(model.group_sizes().begin(), model.group_sizes().end()), received));
+  PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
+                                     shifts, received.proposals, received.records.vectors);
+  RETURN_IF_ERROR(WritePartition(codec, partition, received, layout, context));
+  AppendRecord({partition, layout.router_section}, router_sections);
+  pb::PartitionSummary& vertex = *graph.add_partitions();
+  vertex.set_list_count(layout.list_members.size());
+  *vertex.mutable_group_sizes() = model.group_sizes();
+  vertex.set_hot_list_count(model.hot_list_count());
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ValidateProposals(const Codec& codec, size_t list_count,
                                const ReceivedProposals& received) {
-  std::vector<size_t> primary_counts(
-      std::reduce(model.group_sizes().begin(), model.group_sizes().end()));
+  std::vector<size_t> primary_counts(list_count);
   for (const EntryProposal& proposal : received.proposals) {
     const uint64_t id = received.records.ids[proposal.row];
     const uint32_t list_index = proposal.list.index;
@@ -78,23 +100,16 @@ absl::Status ValidateProposals(const Codec& codec, const pb::ListModel& model,
   return absl::OkStatus();
 }
 
-absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& context,
-                           std::string& router_sections, pb::PartitionGraph& graph) {
-  ASSIGN_OR_RETURN(const auto model, context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
-  ASSIGN_OR_RETURN(const auto shifts,
-                   context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
-  RETURN_IF_ERROR(RequireConsistentMessage(shifts, HasLists(model, shifts)));
-  ASSIGN_OR_RETURN(ReceivedProposals received, ReadProposals(context, partition));
-  RETURN_IF_ERROR(ValidateProposals(codec, model, received));
+absl::Status WritePartition(const Codec& codec, uint32_t partition, ReceivedProposals& received,
+                            PartitionLayout& layout, TaskContext& context,
+                            MatrixView precise_centroids) {
   const VectorRecords& records = received.records;
   std::vector<EntryProposal>& proposals = received.proposals;
-  PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
-                                     shifts, proposals, records.vectors);
   const std::vector<uint64_t> attribute_codes =
       EncodeAttributes(codec.ToProto().attributes(), context.GetVectorFormat(), records);
   AppendValueLists(codec, partition, records.vectors, attribute_codes, proposals, layout);
   const size_t first_precise_index = layout.list_members.size();
-  AppendPreciseLists(codec, partition, records.vectors, proposals, layout);
+  AppendPreciseLists(codec, partition, records.vectors, proposals, layout, precise_centroids);
   RETURN_IF_ERROR(context.CheckCancelled());
 
   pb::PartitionSummary& summary = *context.summary().add_partitions();
@@ -107,17 +122,8 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
 
   pb::GroupBlocks group_blocks;
   for (std::string& block : layout.group_blocks) group_blocks.add_blocks(std::move(block));
-  RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_GROUP_BLOCKS, partition, group_blocks));
-
-  AppendRecord({partition, layout.router_section}, router_sections);
-  pb::PartitionSummary& vertex = *graph.add_partitions();
-  vertex.set_list_count(summary.list_count());
-  *vertex.mutable_group_sizes() = model.group_sizes();
-  vertex.set_hot_list_count(model.hot_list_count());
-  return absl::OkStatus();
+  return context.WriteMessage(pb::BLOB_GROUP_BLOCKS, partition, group_blocks);
 }
-
-}  // namespace
 
 absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));

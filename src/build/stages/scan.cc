@@ -9,6 +9,7 @@
 #include "build/planning/stage_builder.h"
 #include "build/space/row_sample.h"
 #include "build/stages/attributes.h"
+#include "build/stages/merge_writes.h"
 #include "build/stages/query_assignment.h"
 #include "build/stages/query_sample.h"
 #include "build/stages/snapshot.h"
@@ -31,7 +32,8 @@ constexpr uint64_t kSampleSeed = 11;
 constexpr uint64_t kBucketSeed = 12;
 constexpr uint64_t kRowSampleSeed = 13;
 
-absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectStore& store) {
+absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
+                                              pb::BuildLayout& layout) {
   ASSIGN_OR_RETURN(const pb::VersionManifest base,
                    ReadManifest(store, spec.has_base_manifest() ? spec.base_manifest()
                                                                 : spec.rebuilt_manifest()));
@@ -43,6 +45,12 @@ absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectS
   ASSIGN_OR_RETURN(pb::Snapshot snapshot, ReadVersionSnapshot(store, base));
   RETURN_IF_ERROR(CheckSnapshotUnchanged(snapshot, store));
   snapshot.set_has_signed_ids(base.has_signed_ids());
+  for (const pb::AttributeColumn& column : base.codec().attributes()) {
+    layout.add_attribute_type_keys(column.keys(0));
+  }
+  if (snapshot.vector_count() == 0 && !MergesWrites(spec)) {
+    return absl::FailedPreconditionError(absl::StrCat("version ", base.version(), " has no rows"));
+  }
   return snapshot;
 }
 
@@ -136,14 +144,26 @@ class RowScanner {
   std::string payload_;
 };
 
-absl::Status MakeRepeatedIdError(const TaskContext& context, uint64_t id, uint64_t first_row,
-                                 uint64_t second_row) {
-  ASSIGN_OR_RETURN(const auto snapshot, context.ReadMessage<pb::Snapshot>(pb::BLOB_SNAPSHOT));
-  const auto [lower_row, upper_row] = std::minmax(first_row, second_row);
-  return absl::InvalidArgumentError(absl::StrCat(
-      "id ", id, " is repeated",
-      snapshot.has_ids_file() ? absl::StrCat(" in ", snapshot.ids_file().uri()) : "", ": ",
-      DescribeRow(snapshot, lower_row), " and ", DescribeRow(snapshot, upper_row)));
+// Sets the fields of `layout` that do not follow from the result.
+absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, pb::BuildLayout& layout) {
+  const pb::BuildSpec& spec = context.spec();
+  if (context.input().has_snapshot()) {
+    layout.set_merge_bucket_count(context.layout().merge_bucket_count());
+    *layout.mutable_attribute_type_keys() = context.layout().attribute_type_keys();
+    return context.input().snapshot();
+  }
+  if (spec.has_base_manifest() || spec.has_rebuilt_manifest()) {
+    return ReadBaseSnapshot(spec, context.store(), layout);
+  }
+  for (int i = 0; MergesWrites(spec) && i < spec.input_options().attribute_columns_size(); ++i) {
+    layout.add_attribute_type_keys();
+  }
+  std::vector<std::string> warnings;
+  ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinSnapshot(spec, context.store(), warnings));
+  for (const std::string& warning : warnings) {
+    context.summary().add_warnings(SanitizeMessage(warning));
+  }
+  return snapshot;
 }
 
 }  // namespace
@@ -156,21 +176,21 @@ absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history) {
 
 absl::Status RunPinTask(TaskContext& context) {
   const pb::BuildSpec& spec = context.spec();
-  std::vector<std::string> warnings;
-  ASSIGN_OR_RETURN(const pb::Snapshot snapshot,
-                   spec.has_base_manifest() || spec.has_rebuilt_manifest()
-                       ? ReadBaseSnapshot(spec, context.store())
-                       : PinSnapshot(spec, context.store(), warnings));
-  for (const std::string& warning : warnings) {
-    context.summary().add_warnings(SanitizeMessage(warning));
-  }
-  if (snapshot.vector_count() < spec.min_vector_count()) {
+  pb::BuildLayout& layout = *context.summary().mutable_layout();
+  ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinRows(context, layout));
+  RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SNAPSHOT, 0, snapshot));
+  // Only the input of a merge can be empty, and a layout cannot.
+  snapshot.set_vector_count(std::max<uint64_t>(snapshot.vector_count(), 1));
+  layout.MergeFrom(ChooseBuildLayout(spec, snapshot));
+  if (MergesWrites(spec) && !context.input().has_snapshot()) return PinLogRanges(context);
+
+  // The context has the row count before any merge. Deletes do not make an export partial.
+  if (std::max(snapshot.vector_count(), context.layout().vector_count()) <
+      spec.min_vector_count()) {
     return absl::FailedPreconditionError(absl::StrCat(
         "the input has ", snapshot.vector_count(), " rows, fewer than the required ",
         spec.min_vector_count(), "; it may be a partial export, so it needs --allow-shrink"));
   }
-  pb::BuildLayout& layout = *context.summary().mutable_layout();
-  layout = ChooseBuildLayout(spec, snapshot);
   if (!spec.has_base_manifest()) RETURN_IF_ERROR(CheckManifestSize(spec, layout));
   RETURN_IF_ERROR(CheckTaskMemory(spec, layout));
   const VectorFormat format(spec.metric(), layout.dimension(),
@@ -183,8 +203,7 @@ absl::Status RunPinTask(TaskContext& context) {
       spec, layout,
       absl::StrCat(spec.queries_file().empty() ? "the nodes' live sample" : spec.queries_file(),
                    " has fewer than ", kMinCalibrationQueryCount, " distinct ones")));
-  RETURN_IF_ERROR(PinQueryLog(context, layout));
-  return context.WriteMessage(pb::BLOB_SNAPSHOT, 0, snapshot);
+  return PinQueryLog(context, layout);
 }
 
 absl::StatusOr<StagePlan> PlanScanStage(BuildHistory& history) {
@@ -232,7 +251,9 @@ absl::Status RunCheckIdsTask(TaskContext& context) {
       ASSIGN_OR_RETURN(const uint64_t id, ConsumeVarint(record.payload));
       ASSIGN_OR_RETURN(const uint64_t row, ConsumeVarint(record.payload));
       const auto [entry, is_new] = row_by_id.emplace(id, row);
-      return is_new ? absl::OkStatus() : MakeRepeatedIdError(context, id, entry->second, row);
+      if (is_new) return absl::OkStatus();
+      ASSIGN_OR_RETURN(const auto snapshot, context.ReadMessage<pb::Snapshot>(pb::BLOB_SNAPSHOT));
+      return MakeRepeatedIdError(snapshot, id, entry->second, row);
     });
   });
 }

@@ -392,6 +392,15 @@ std::string DescribeRow(const pb::Snapshot& snapshot, uint64_t row) {
   return absl::StrCat(file->file().uri(), ", row ", row - file->first_row());
 }
 
+absl::Status MakeRepeatedIdError(const pb::Snapshot& snapshot, uint64_t id, uint64_t first_row,
+                                 uint64_t second_row) {
+  const auto [lower_row, upper_row] = std::minmax(first_row, second_row);
+  return absl::InvalidArgumentError(absl::StrCat(
+      "id ", id, " is repeated",
+      snapshot.has_ids_file() ? absl::StrCat(" in ", snapshot.ids_file().uri()) : "", ": ",
+      DescribeRow(snapshot, lower_row), " and ", DescribeRow(snapshot, upper_row)));
+}
+
 void AddRowsToDigest(const InputBatch& batch, pb::MultisetDigest& digest) {
   AddRowsToDigest(batch.ids, batch.stored_vectors, digest, batch.attribute_tuples);
 }

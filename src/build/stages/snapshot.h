@@ -36,6 +36,10 @@ std::vector<pb::Snapshot> SplitSnapshot(const pb::Snapshot& snapshot, uint64_t m
 // Returns "<file>, row <index within the file>" for an index into the concatenated files.
 std::string DescribeRow(const pb::Snapshot& snapshot, uint64_t row);
 
+// The error for an `id` that two rows of the concatenated files have.
+absl::Status MakeRepeatedIdError(const pb::Snapshot& snapshot, uint64_t id, uint64_t first_row,
+                                 uint64_t second_row);
+
 struct InputBatch {
   // An index into the concatenated files.
   uint64_t first_row = 0;

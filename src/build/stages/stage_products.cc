@@ -1,10 +1,12 @@
 #include "build/stages/stage_products.h"
 
 #include <algorithm>
+#include <iterator>
 #include <string>
 
 #include "build/planning/build_layout.h"
 #include "build/stages/snapshot.h"
+#include "build/task/stored_rows.h"
 #include "build/verification/multiset_digest.h"
 #include "index/codec_selection/codec_selection.h"
 #include "util/status_macros.h"
@@ -18,7 +20,9 @@ absl::StatusOr<pb::Blob> GetSnapshotBlob(BuildHistory& history) {
 
 absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob blob, GetSnapshotBlob(history));
-  ASSIGN_OR_RETURN(const auto snapshot, history.reader().ReadMessage<pb::Snapshot>(blob));
+  ASSIGN_OR_RETURN(const auto snapshot, history.CountStages(pb::STAGE_MERGE_WRITES) > 0
+                                            ? DescribeMergedRows(history)
+                                            : history.reader().ReadMessage<pb::Snapshot>(blob));
   if (snapshot.dimension() != history.layout().dimension() ||
       snapshot.element_type() != history.layout().element_type()) {
     return MakeMalformedRecordError(
@@ -48,6 +52,26 @@ absl::StatusOr<IdRange> GetScannedIdRange(BuildHistory& history) {
   return range;
 }
 
+pb::MultisetDigest SumDigests(const StageOutput& output,
+                              const pb::MultisetDigest& (pb::TaskSummary::*field)() const) {
+  pb::MultisetDigest digest;
+  for (const pb::TaskSummary& summary : output.summaries) MergeDigest((summary.*field)(), digest);
+  return digest;
+}
+
+absl::StatusOr<pb::Snapshot> DescribeMergedRows(BuildHistory& history,
+                                                std::initializer_list<pb::BlobKind> kinds) {
+  ASSIGN_OR_RETURN(const StageOutput* merge, history.GetOutput(pb::STAGE_MERGE_WRITES));
+  std::vector<pb::Blob> segments;
+  for (const pb::BlobKind kind : kinds) {
+    std::ranges::copy(merge->blobs.Find(kind), std::back_inserter(segments));
+  }
+  const pb::Snapshot& header = merge->summaries[0].merged_rows();
+  pb::Snapshot snapshot = DescribeStoredRows(header, segments, history.reader());
+  snapshot.set_has_signed_ids(header.has_signed_ids());
+  return snapshot;
+}
+
 absl::StatusOr<bool> HasSignedIds(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob blob, GetSnapshotBlob(history));
   ASSIGN_OR_RETURN(const auto snapshot, history.reader().ReadMessage<pb::Snapshot>(blob));
@@ -57,8 +81,9 @@ absl::StatusOr<bool> HasSignedIds(BuildHistory& history) {
 }
 
 absl::StatusOr<pb::Blob> GetCodecBlob(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const StageOutput* output,
-                   history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_RAISE_PRECISION}));
+  ASSIGN_OR_RETURN(
+      const StageOutput* output,
+      history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_RAISE_PRECISION, pb::STAGE_READ_ENTRIES}));
   return output->blobs.FindUnique(pb::BLOB_CODEC);
 }
 

@@ -25,6 +25,14 @@ absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& histor
 // The digests and the largest id of the whole input.
 absl::StatusOr<pb::TaskSummary> SumScanSummaries(BuildHistory& history);
 absl::StatusOr<IdRange> GetScannedIdRange(BuildHistory& history);
+// Sums `field` of the summaries of `output`.
+pb::MultisetDigest SumDigests(const StageOutput& output,
+                              const pb::MultisetDigest& (pb::TaskSummary::*field)() const);
+// The rows in those blobs of the merge-writes stage that have one of `kinds`.
+absl::StatusOr<pb::Snapshot> DescribeMergedRows(BuildHistory& history,
+                                                std::initializer_list<pb::BlobKind> kinds = {
+                                                    pb::BLOB_RETAINED_ROWS,
+                                                    pb::BLOB_UPSERTED_ROWS});
 // See VersionManifest.has_signed_ids.
 absl::StatusOr<bool> HasSignedIds(BuildHistory& history);
 

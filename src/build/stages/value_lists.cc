@@ -33,7 +33,7 @@ using Rows = std::vector<uint32_t>;
 void AppendClusters(MatrixView vectors, std::span<uint32_t> rows, size_t capacity,
                     std::vector<Rows>& lists) {
   const size_t list_count = (rows.size() + capacity - 1) / capacity;
-  if (list_count == 1) {
+  if (list_count <= 1) {
     lists.emplace_back(rows.begin(), rows.end());
     return;
   }
@@ -49,6 +49,21 @@ void AppendClusters(MatrixView vectors, std::span<uint32_t> rows, size_t capacit
   const size_t middle = rows.size() * (list_count / 2) / list_count;
   AppendClusters(vectors, rows.first(middle), capacity, lists);
   AppendClusters(vectors, rows.subspan(middle), capacity, lists);
+}
+
+// Like AppendClusters, given the `centroids` of its result for similar rows, of which consecutive
+// ones are near each other.
+std::vector<Rows> DivideByCentroids(MatrixView vectors, const Rows& rows, size_t capacity,
+                                    MatrixView centroids) {
+  const Rows nearest = FindNearestColumns(GatherRows(vectors, rows), PackedVectors(centroids));
+  std::vector<Rows> lists((rows.size() + capacity - 1) / capacity);
+  size_t position = 0;
+  for (const Rows& members : ListClusterMembers(nearest, centroids.row_count())) {
+    for (const uint32_t member : members) {
+      lists[position++ * lists.size() / rows.size()].push_back(rows[member]);
+    }
+  }
+  return lists;
 }
 
 // A value that fills a list is a band of its own.
@@ -68,8 +83,10 @@ std::vector<Rows> SplitIntoBands(const std::map<uint64_t, Rows>& rows_by_code, s
 }
 
 void AppendGroup(const Codec& codec, uint32_t partition, MatrixView vectors,
-                 const std::vector<Rows>& lists, std::vector<EntryProposal>& proposals,
+                 std::vector<Rows>& lists, std::vector<EntryProposal>& proposals,
                  PartitionLayout& layout) {
+  // A group must have a list, even if a compaction has removed all rows of the partition.
+  if (lists.empty()) lists.emplace_back();
   const Cells cells = MakeColdListCells(codec.metric(), vectors, lists, lists);
   const GroupBlock block({partition, static_cast<uint32_t>(layout.list_members.size())},
                          CentroidBlock(GetPairFunction(codec.metric()), cells),
@@ -142,15 +159,20 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
 }
 
 void AppendPreciseLists(const Codec& codec, uint32_t partition, MatrixView vectors,
-                        std::vector<EntryProposal>& proposals, PartitionLayout& layout) {
-  if (codec.GetPreciseListCodec() == nullptr) return;
+                        std::vector<EntryProposal>& proposals, PartitionLayout& layout,
+                        MatrixView previous_centroids) {
+  if (codec.GetPreciseListCodec() == nullptr || layout.list_members.empty()) return;
   Rows rows;
   for (const EntryProposal& entry : proposals) {
     if (entry.is_primary) rows.push_back(entry.row);
   }
-  if (rows.empty()) return;
   std::vector<Rows> lists;
-  AppendClusters(vectors, rows, codec.GetPreciseListCodec()->list_capacity(), lists);
+  const size_t capacity = codec.GetPreciseListCodec()->list_capacity();
+  if (previous_centroids.row_count() > 0 && !rows.empty()) {
+    lists = DivideByCentroids(vectors, rows, capacity, previous_centroids);
+  } else {
+    AppendClusters(vectors, rows, capacity, lists);
+  }
   AppendGroup(codec, partition, vectors, lists, proposals, layout);
 }
 

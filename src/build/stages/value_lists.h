@@ -23,7 +23,10 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
                       std::vector<EntryProposal>& proposals, PartitionLayout& layout);
 
 // The same for precise lists, which are like value lists with a single band; see precise_lists.h.
+// If there are `previous_centroids`, those of the partition's earlier precise lists, the rows are
+// divided by them instead of being clustered, which takes a tenth of the time.
 void AppendPreciseLists(const Codec& codec, uint32_t partition, MatrixView vectors,
-                        std::vector<EntryProposal>& proposals, PartitionLayout& layout);
+                        std::vector<EntryProposal>& proposals, PartitionLayout& layout,
+                        MatrixView previous_centroids = {});
 
 }  // namespace flashvec

@@ -16,6 +16,9 @@ constexpr std::string_view kAttemptsDirectory = "/attempts/";
 // The kinds whose blobs one stage reads, after any shuffle passes, and their objects' names. If a
 // second stage reads them, the first must call StageBuilder::RetainBlob.
 constexpr std::pair<pb::BlobKind, std::string_view> kSingleUseKinds[] = {
+    {pb::BLOB_ROUTED_ROWS, "rows"},
+    {pb::BLOB_ROUTED_WRITES, "writes"},
+    {pb::BLOB_LIST_ENTRIES, "entries"},
     {pb::BLOB_IDS, "ids"},
     {pb::BLOB_TREE_SAMPLE, "tree-sample"},
     {pb::BLOB_VECTORS, "vectors"},

@@ -53,7 +53,8 @@ std::vector<uint64_t> BuildFixture::ReadPrimaryIds(const pb::VersionManifest& ma
     for (size_t offset = 0; offset < lists.size(); offset += codec.list_bytes()) {
       const ListIds list =
           DecodeListIds(codec, std::span(lists).subspan(offset, codec.list_bytes()));
-      EXPECT_FALSE(list.ids.empty());
+      // Only a compaction can remove all entries of a list.
+      EXPECT_TRUE(!list.ids.empty() || manifest.has_list_training());
       std::ranges::copy(list.primaries(), std::back_inserter(ids));
     }
   }
@@ -66,6 +67,7 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.clear_snapshot();
   // Like the snapshot, it records whether the ids were explicit.
   manifest.clear_row_sample();
+  manifest.clear_has_explicit_ids();
   manifest.clear_trained_queries();
   manifest.clear_query_sample();
   manifest.clear_build_options();

@@ -73,16 +73,20 @@ absl::Status VerifyStoredRows(ObjectStore& store, const pb::VersionManifest& man
 
 }  // namespace
 
-absl::Status ExportPrimaryIds(ObjectStore& store, const pb::VersionManifest& manifest,
-                              size_t thread_count,
-                              absl::FunctionRef<absl::Status(std::span<const uint64_t>)> consume) {
-  return AuditPartitions(store, manifest, thread_count,
-                         [&](const PartitionAudit& audit) { return consume(audit.primary_ids); });
+absl::Status ExportLiveIds(ObjectStore& store, const pb::VersionManifest& manifest,
+                           const WriteOverlay& writes, size_t thread_count,
+                           absl::FunctionRef<absl::Status(std::span<const uint64_t>)> consume) {
+  RETURN_IF_ERROR(AuditPartitions(store, manifest, thread_count, [&](const PartitionAudit& audit) {
+    std::vector<uint64_t> ids = audit.primary_ids;
+    std::erase_if(ids, [&](uint64_t id) { return writes.IsHidden(id); });
+    return consume(ids);
+  }));
+  return consume(writes.GetUpsertedIds());
 }
 
 absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
                                                  const pb::VersionManifest& manifest,
-                                                 size_t thread_count) {
+                                                 size_t thread_count, const WriteOverlay& writes) {
   for (const pb::ObjectRef& ref :
        {manifest.snapshot(), manifest.row_sample(), manifest.trained_queries(),
         manifest.query_sample(), manifest.partition_graph(), manifest.router(),
@@ -96,10 +100,13 @@ absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
                                             " partitions, expected ",
                                             manifest.partitions().size()));
   }
-  VerificationReport report;
+  VerificationReport report{.live_row_count = writes.GetUpsertedIds().size()};
   pb::MultisetDigest digest;
   RETURN_IF_ERROR(AuditPartitions(store, manifest, thread_count, [&](const PartitionAudit& audit) {
-    for (const uint64_t id : audit.primary_ids) AddToDigest(id, digest);
+    for (const uint64_t id : audit.primary_ids) {
+      AddToDigest(id, digest);
+      if (!writes.IsHidden(id)) ++report.live_row_count;
+    }
     report.entry_count += audit.entry_count;
     return absl::OkStatus();
   }));

@@ -9,6 +9,7 @@
 #include "cli/output/id_writer.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
+#include "writelog/log_reader.h"
 
 namespace flashvec {
 namespace {
@@ -19,44 +20,69 @@ struct ReadBackArguments {
   std::filesystem::path output;
 };
 
-absl::StatusOr<StoredVersion> OpenVersion(const GlobalOptions& global,
-                                          const VersionSelector& selector) {
+// A version, and the writes after it up to `revision`.
+struct LiveVersion : StoredVersion {
+  WriteOverlay writes;
+  uint64_t revision = 0;
+};
+
+absl::StatusOr<LiveVersion> OpenVersion(const GlobalOptions& global,
+                                        const VersionSelector& selector) {
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  return cluster.OpenVersion(selector);
+  ASSIGN_OR_RETURN(StoredVersion version, cluster.OpenVersion(selector));
+  ASSIGN_OR_RETURN(const v1::IndexInfo index, cluster.GetIndex(selector.index));
+  uint64_t revision = version.manifest.base_revision();
+  if (index.has_writes()) {
+    ASSIGN_OR_RETURN(const LogRange range, ReadLogRange(*version.store, selector.index));
+    revision = range.head_revision;
+  }
+  ASSIGN_OR_RETURN(WriteOverlay writes, WriteOverlay::Read(*version.store, version.manifest,
+                                                           revision, /*keeps_vectors=*/false));
+  return LiveVersion{std::move(version), std::move(writes), revision};
 }
 
 absl::StatusOr<CommandResult> RunVerify(const GlobalOptions& global,
                                         const ReadBackArguments& arguments) {
-  ASSIGN_OR_RETURN(const StoredVersion version, OpenVersion(global, arguments.selector));
-  ASSIGN_OR_RETURN(const VerificationReport report,
-                   VerifyVersion(*version.store, version.manifest, arguments.thread_count));
-  return CommandResult{
+  ASSIGN_OR_RETURN(const LiveVersion version, OpenVersion(global, arguments.selector));
+  ASSIGN_OR_RETURN(
+      const VerificationReport report,
+      VerifyVersion(*version.store, version.manifest, arguments.thread_count, version.writes));
+  CommandResult result{
       .json = {{"version", version.manifest.version()},
                {"vector_count", report.primary_count},
                {"entry_count", report.entry_count},
                {"list_count", report.list_count},
-               {"list_bytes", report.list_bytes}},
+               {"list_bytes", report.list_bytes},
+               {"revision", version.revision},
+               {"live_row_count", report.live_row_count}},
       .text = absl::StrFormat(
           "Version %d is intact: each of %d ids has exactly one primary entry in %d lists.\n",
           version.manifest.version(), report.primary_count, report.list_count)};
+  if (version.revision > version.manifest.base_revision()) {
+    absl::StrAppendFormat(&result.text,
+                          "So is the write log up to revision %d, with which %d rows are live.\n",
+                          version.revision, report.live_row_count);
+  }
+  return result;
 }
 
 absl::StatusOr<CommandResult> RunExportIds(const GlobalOptions& global,
                                            const ReadBackArguments& arguments) {
-  ASSIGN_OR_RETURN(const StoredVersion version, OpenVersion(global, arguments.selector));
-  ASSIGN_OR_RETURN(const auto writer,
-                   IdWriter::Create(arguments.output, version.manifest.has_signed_ids(),
-                                    version.manifest.vector_count()));
+  ASSIGN_OR_RETURN(const LiveVersion version, OpenVersion(global, arguments.selector));
+  const bool has_signed_ids = version.manifest.has_signed_ids() || version.writes.has_signed_ids();
+  ASSIGN_OR_RETURN(const auto writer, IdWriter::Create(arguments.output, has_signed_ids,
+                                                       version.manifest.vector_count()));
   uint64_t id_count = 0;
-  RETURN_IF_ERROR(ExportPrimaryIds(*version.store, version.manifest, arguments.thread_count,
-                                   [&](std::span<const uint64_t> ids) {
-                                     id_count += ids.size();
-                                     return writer->AppendIds(ids);
-                                   }));
+  RETURN_IF_ERROR(ExportLiveIds(*version.store, version.manifest, version.writes,
+                                arguments.thread_count, [&](std::span<const uint64_t> ids) {
+                                  id_count += ids.size();
+                                  return writer->AppendIds(ids);
+                                }));
   RETURN_IF_ERROR(writer->Finish());
   return CommandResult{.json = {{"version", version.manifest.version()},
+                                {"revision", version.revision},
                                 {"id_count", id_count},
-                                {"has_signed_ids", version.manifest.has_signed_ids()}},
+                                {"has_signed_ids", has_signed_ids}},
                        .text = absl::StrFormat("Wrote %d ids of version %d to %s.\n", id_count,
                                                version.manifest.version(), arguments.output)};
 }
@@ -72,10 +98,11 @@ void AddReadBackOptions(CLI::App& command, ReadBackArguments& arguments) {
 
 void AddVerifyCommands(CommandLine& command_line) {
   auto [verify, verify_arguments] = command_line.AddCommand(
-      "verify", "Check every checksum of a version, and that it has each id once", RunVerify);
+      "verify", "Check every checksum of a version and its writes, and that it has each id once",
+      RunVerify);
   AddReadBackOptions(verify, verify_arguments);
   auto [export_ids, export_arguments] = command_line.AddCommand(
-      "export-ids", "Write the id of every primary entry in a version's lists", RunExportIds);
+      "export-ids", "Write the ids in a version's lists, with all later writes", RunExportIds);
   AddReadBackOptions(export_ids, export_arguments);
   export_ids.add_option("--output", export_arguments.output, "A .parquet, .csv or .u64bin file")
       ->required();

@@ -27,7 +27,7 @@ absl::Status DictionaryBuilder::AddKey(std::string_view key) {
                                                       name_, GetKeyTypeName(*keys_.begin()),
                                                       GetKeyTypeName(*keys_.rbegin())));
   }
-  if (keys_.size() > kMaxDictionarySize) {
+  if (keys_.size() > kMaxDictionarySize && (limits_strings_ || IsIntegerKey(key))) {
     if (!IsIntegerKey(key)) {
       return absl::InvalidArgumentError(
           absl::StrFormat("attribute '%s' has more than %d distinct strings; map them to integers",

@@ -30,7 +30,11 @@ inline bool HasValueLists(const pb::AttributeColumn& column) { return column.lis
 // INVALID_ARGUMENT and name the column.
 class DictionaryBuilder {
  public:
-  explicit DictionaryBuilder(std::string name) : name_(std::move(name)) {}
+  // With `limits_strings`, more than kMaxDictionarySize strings are an error.
+  explicit DictionaryBuilder(std::string name, bool limits_strings = true)
+      : name_(std::move(name)), limits_strings_(limits_strings) {}
+
+  bool empty() const { return keys_.empty(); }
 
   absl::Status AddKey(std::string_view key);
 
@@ -42,6 +46,7 @@ class DictionaryBuilder {
 
  private:
   std::string name_;
+  bool limits_strings_;
   absl::btree_set<std::string> keys_;
   // If set, `keys_` has only the smallest and the largest key.
   bool is_integer_range_ = false;

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "build/task/task_context.h"
+#include "flashvec/internal/manifest.pb.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+// The version whose lists a compaction reuses.
+struct BaseVersion {
+  pb::VersionManifest manifest;
+  pb::RouterDirectory router_directory;
+};
+
+inline absl::StatusOr<BaseVersion> ReadBaseVersion(const TaskContext& context) {
+  BaseVersion base;
+  ASSIGN_OR_RETURN(base.manifest, ReadManifest(context.store(), context.spec().rebuilt_manifest()));
+  RETURN_IF_ERROR(
+      ReadMessage(context.store(), base.manifest.router_directory(), base.router_directory));
+  return base;
+}
+
+// `manifest` has a recall report.
+inline pb::ListTraining GetListTraining(const pb::VersionManifest& manifest) {
+  if (manifest.has_list_training()) return manifest.list_training();
+  pb::ListTraining training;
+  training.set_vector_count(manifest.vector_count());
+  const auto& rows = manifest.recall_report().results();
+  *training.mutable_recall() = rows[rows.size() / 2];
+  return training;
+}
+
+// Upserts can grow a partition beyond its lists or the worker memory, which is RESOURCE_EXHAUSTED.
+// New partitions resolve that. Returns any other `status`.
+inline absl::Status RequestRetrainingIfFull(absl::Status status, TaskContext& context) {
+  if (!absl::IsResourceExhausted(status)) return status;
+  context.summary().set_retraining_reason(status.message());
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,179 @@
+// Builds the first rows of a file in this process, then repeatedly upserts further rows and
+// compacts. Prints the CPU time of each build, and its recall on unseen queries, for all rows and
+// for the upserted ones alone.
+#include <algorithm>
+#include <cstdlib>
+#include <filesystem>
+#include <numeric>
+#include <random>
+#include <string>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/flags/flag.h>
+#include <absl/flags/parse.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "build/testing/local_build.h"
+#include "build/testing/written_rows.h"
+#include "dataset/vector_reader.h"
+#include "index/kernels/exact_search.h"
+#include "rpc/write_limits.h"
+#include "storage/objects/store_index_source.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+ABSL_FLAG(std::string, directory, "", "The store. A later run reuses its first version");
+ABSL_FLAG(std::string, base, "", "The rows to build and to upsert, which are shuffled");
+ABSL_FLAG(std::string, learn, "", "The query log");
+ABSL_FLAG(std::string, queries, "", "Unseen queries");
+ABSL_FLAG(std::string, metric, "ip", "");
+ABSL_FLAG(uint64_t, rows, 1'000'000, "The rows of the first version");
+ABSL_FLAG(uint64_t, upserts, 100'000, "The upserts of each round");
+ABSL_FLAG(uint64_t, rounds, 1, "");
+ABSL_FLAG(bool, insert, false, "Upsert new ids instead of replacing the oldest rows");
+ABSL_FLAG(bool, retrain, false, "Train new lists in each round");
+ABSL_FLAG(uint64_t, threads, 4, "");
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kQueryCount = 500;
+constexpr size_t kK = 2000;
+
+// `rows` are by id. `upsert_rounds` has the last round that wrote each, or 0.
+absl::Status PrintResult(const LocalBuild& build, MatrixView rows,
+                         std::span<const uint64_t> upsert_rounds, MatrixView queries,
+                         ObjectStore& store) {
+  const auto row_count = static_cast<double>(rows.row_count());
+  double cpu_seconds = 0;
+  for (const LocalStageStats& stage : build.stages) {
+    cpu_seconds += stage.cpu_seconds;
+    absl::PrintF("%s %.1f, ", stage.name, stage.cpu_seconds * 1e6 / row_count);
+  }
+  std::vector<uint64_t> ids(rows.row_count());
+  std::iota(ids.begin(), ids.end(), 0);
+  ExactSearch search(build.manifest.metric(), queries, kK);
+  search.AddVectors(rows, ids);
+  const GroundTruth neighbors = std::move(search).Finish();
+  ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(store, build.manifest));
+  ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(build.manifest.probe_model()));
+  LocalSearcher searcher = source->CreateSearcher();
+  const uint64_t min_rounds[] = {0, 1, std::ranges::max(upsert_rounds)};
+  double neighbor_counts[3] = {};
+  double found_counts[3] = {};
+  size_t list_count = 0;
+  for (size_t query = 0; query < queries.row_count(); ++query) {
+    ASSIGN_OR_RETURN(const auto answer, searcher.Search(model, {queries.row(query), kK}));
+    list_count += answer.scanned_list_count;
+    const absl::flat_hash_set<uint64_t> found_ids(answer.ids.begin(), answer.ids.end());
+    for (const ExactNeighbor& neighbor : neighbors[query]) {
+      for (size_t i = 0; i < 3 && upsert_rounds[neighbor.id] >= min_rounds[i]; ++i) {
+        ++neighbor_counts[i];
+        if (found_ids.contains(neighbor.id)) ++found_counts[i];
+      }
+    }
+  }
+  absl::PrintF(
+      "\n%s: %.1f CPU us/vector, %.1f lists/query, recall %.3f, upserted %.3f, latest %.3f\n",
+      build.manifest.has_list_training() ? "compacted" : "trained", cpu_seconds * 1e6 / row_count,
+      static_cast<double>(list_count) / static_cast<double>(queries.row_count()),
+      found_counts[0] / neighbor_counts[0], found_counts[1] / neighbor_counts[1],
+      found_counts[2] / neighbor_counts[2]);
+  std::fflush(stdout);
+  return absl::OkStatus();
+}
+
+// Deletes the objects below `prefix` that `build` does not need.
+absl::Status DeleteGarbage(const std::string& prefix, const LocalBuild& build, ObjectStore& store) {
+  const std::vector<std::string> keys = ListVersionKeys(build.manifest);
+  ASSIGN_OR_RETURN(const auto objects, store.List(prefix));
+  for (const ObjectInfo& object : objects) {
+    if (object.key == build.manifest_ref.key() || std::ranges::binary_search(keys, object.key))
+      continue;
+    RETURN_IF_ERROR(store.Delete(object.key));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<LocalBuild> BuildFirstVersion(const pb::BuildSpec& spec, ObjectStore& store) {
+  constexpr char kKey[] = "first-version";
+  LocalBuild build;
+  if (const auto bytes = store.Read(kKey);
+      bytes.ok() && build.manifest_ref.ParseFromString(*bytes)) {
+    ASSIGN_OR_RETURN(build.manifest, ReadManifest(store, build.manifest_ref));
+    return build;
+  }
+  ASSIGN_OR_RETURN(build, RunLocalBuild(spec, store, {absl::GetFlag(FLAGS_threads)}));
+  RETURN_IF_ERROR(DeleteGarbage(spec.object_prefix(), build, store));
+  RETURN_IF_ERROR(store.Write(kKey, build.manifest_ref.SerializeAsString()));
+  return build;
+}
+
+absl::Status RunBenchmark() {
+  const std::filesystem::path directory = absl::GetFlag(FLAGS_directory);
+  const size_t row_count = absl::GetFlag(FLAGS_rows);
+  const size_t upsert_count = absl::GetFlag(FLAGS_upserts);
+  ASSIGN_OR_RETURN(const Metric metric, ParseMetric(absl::GetFlag(FLAGS_metric)));
+  ASSIGN_OR_RETURN(const auto store,
+                   ObjectStore::Open({.uri = directory, .create_directory = true}));
+  ASSIGN_OR_RETURN(const auto file,
+                   ReadVectors(MakeLocalFile(absl::GetFlag(FLAGS_base)), {metric}));
+  ASSIGN_OR_RETURN(const auto queries,
+                   ReadVectors(MakeLocalFile(absl::GetFlag(FLAGS_queries)), {metric}, kQueryCount));
+  std::vector<size_t> order(file.vectors.row_count());
+  if (order.size() < row_count + absl::GetFlag(FLAGS_rounds) * upsert_count) {
+    return absl::InvalidArgumentError("--base has fewer rows than --rows and all --upserts");
+  }
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, std::mt19937(0));
+  Matrix rows = GatherRows(file.vectors, std::span(order).first(row_count));
+  std::vector<uint64_t> upsert_rounds(order.size());
+
+  pb::BuildSpec spec = WriteBuildInput(directory, metric, rows);
+  spec.set_queries_file(absl::GetFlag(FLAGS_learn));
+  spec.mutable_promise()->set_min_k(1000);
+  spec.mutable_promise()->set_max_k(3000);
+  spec.mutable_promise()->set_max_excluded_ids(1000);
+  ASSIGN_OR_RETURN(LocalBuild build, BuildFirstVersion(spec, *store));
+  std::filesystem::remove(spec.inputs(0));
+  RETURN_IF_ERROR(PrintResult(build, rows, upsert_rounds, queries.vectors, *store));
+
+  const std::string run = absl::StrCat("run", std::random_device()());
+  spec.set_index(run);
+  spec.set_is_compaction(!absl::GetFlag(FLAGS_retrain));
+  spec.clear_queries_file();
+  LogAppender log(*store, run);
+  for (size_t round = 1, next_row = row_count; round <= absl::GetFlag(FLAGS_rounds); ++round) {
+    for (const size_t end_row = next_row + upsert_count; next_row < end_row;) {
+      std::vector<uint64_t> ids;
+      for (; next_row < end_row && ids.size() < kMaxWriteRowCount; ++next_row) {
+        const uint64_t id =
+            ids.emplace_back(absl::GetFlag(FLAGS_insert) ? next_row : next_row % row_count);
+        if (id == rows.row_count()) rows.ResizeRows(id + 1);
+        std::ranges::copy(file.vectors.row(order[next_row]), rows.row(id).begin());
+        upsert_rounds[id] = round;
+      }
+      log.AppendRecord(MakeWriteRecord(pb::WRITE_KIND_UPSERT, ids, GatherRows(rows, ids)));
+    }
+    spec.set_object_prefix(absl::StrCat(run, "/", round));
+    *spec.mutable_rebuilt_manifest() = build.manifest_ref;
+    spec.set_input_revision(build.manifest.base_revision());
+    spec.set_base_revision(log.revision());
+    ASSIGN_OR_RETURN(build, RunLocalBuild(spec, *store, {absl::GetFlag(FLAGS_threads)}));
+    RETURN_IF_ERROR(DeleteGarbage(run, build, *store));
+    RETURN_IF_ERROR(PrintResult(build, rows, upsert_rounds, queries.vectors, *store));
+  }
+  return DeleteGarbage(run, LocalBuild(), *store);
+}
+
+}  // namespace
+}  // namespace flashvec
+
+int main(int argc, char** argv) {
+  absl::ParseCommandLine(argc, argv);
+  const absl::Status status = flashvec::RunBenchmark();
+  if (!status.ok()) absl::FPrintF(stderr, "%s\n", status.ToString());
+  return status.ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+}

@@ -1,0 +1,406 @@
+#include "build/stages/merge_writes.h"
+
+#include <algorithm>
+#include <cmath>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_cat.h>
+
+#include "build/planning/build_layout.h"
+#include "build/planning/stage_builder.h"
+#include "build/stages/snapshot.h"
+#include "build/stages/stage_products.h"
+#include "build/task/shuffle.h"
+#include "build/task/stored_rows.h"
+#include "build/task/task_limits.h"
+#include "build/verification/multiset_digest.h"
+#include "build/writes/write_overlay.h"
+#include "index/attributes/attribute_tuple.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+#include "writelog/log_reader.h"
+#include "writelog/stored_log.h"
+
+namespace flashvec {
+namespace {
+
+constexpr uint64_t kBucketSeed = 14;
+constexpr uint64_t kLogBytesPerTask = 16 * kMebibyte;
+// A write takes about this much in a merge task, besides its values. A delete has 8 bytes in the
+// log, so a bucket then fills about a fifth of the worker memory.
+constexpr uint64_t kLoadedWriteBytes = 200;
+constexpr uint64_t kWorkerBytesPerLogByte = 128;
+// Bounds the requests of a task if the segments are small.
+constexpr size_t kSegmentsPerTask = 1000;
+// A bucket has the rows of several route tasks, which makes its segments larger.
+constexpr uint64_t kRouteTasksPerBucket = 4;
+constexpr uint64_t kMaxRowsPerBucket = 1'000'000;
+
+bool CanRepresent(ElementType type, float value) {
+  constexpr float kMaxFloat16 = 65'504;
+  // The digest of a row depends on the sign of a zero.
+  const bool is_integer = value == std::trunc(value) && (value != 0 || !std::signbit(value));
+  switch (type) {
+    case ElementType::kUint8:
+      return value >= 0 && value <= UINT8_MAX && is_integer;
+    case ElementType::kInt8:
+      return value >= INT8_MIN && value <= INT8_MAX && is_integer;
+    case ElementType::kFloat16:
+      return std::abs(value) <= kMaxFloat16 &&
+             static_cast<float>(static_cast<_Float16>(value)) == value;
+    default:
+      return true;
+  }
+}
+
+// Replaces each null among `type_keys` by its counterpart in `tuple`.
+void CollectTypeKeys(std::string_view tuple,
+                     google::protobuf::RepeatedPtrField<std::string>& type_keys) {
+  for (std::string& type_key : type_keys) {
+    const std::string_view key = ConsumeKey(tuple);
+    if (type_key.empty()) type_key = key;
+  }
+}
+
+// The rule of ProjectRecord for a value of another type, which is only known after route-writes.
+std::string ClearKeysOfOtherTypes(std::string_view tuple, const pb::BuildLayout& layout) {
+  std::string result;
+  for (const std::string& type_key : layout.attribute_type_keys()) {
+    const std::string_view key = ConsumeKey(tuple);
+    const bool has_other_type =
+        !key.empty() && !type_key.empty() && GetKeyTypeName(key) != GetKeyTypeName(type_key);
+    AppendKey(has_other_type ? "" : key, result).IgnoreError();
+  }
+  return result;
+}
+
+// A BLOB_ROUTED_WRITES payload has the varints of the revision, the kind and the column mask, the
+// tuple, and the id with any float32 components.
+VectorFormat GetWriteFormat(pb::WriteKind kind, size_t dimension) {
+  return {kL2, kind == pb::WRITE_KIND_UPSERT ? dimension : 0, ElementType::kFloat32};
+}
+
+void EncodeWrite(uint64_t revision, const RowWrite& write, std::string& payload) {
+  payload.clear();
+  AppendVarint(revision, payload);
+  AppendVarint(write.kind, payload);
+  AppendVarint(write.column_mask, payload);
+  payload += write.tuple;
+  GetWriteFormat(write.kind, write.vector.size()).Append(write.id, write.vector, payload);
+}
+
+absl::StatusOr<WriteOverlay> ReadBucketWrites(TaskContext& context, uint32_t bucket) {
+  const pb::BuildLayout& layout = context.layout();
+  const BlobSpan segments = context.blobs().Find(pb::BLOB_ROUTED_WRITES, bucket);
+  const uint64_t write_count = SumRecordCounts(segments);
+  RETURN_IF_ERROR(RequireWorkerMemory(context.spec(), /*thread_count=*/1,
+                                      2 * SumBlobBytes(segments) + kLoadedWriteBytes * write_count,
+                                      absl::StrCat(write_count, " writes")));
+  std::vector<std::pair<uint64_t, std::string>> payloads_by_revision;
+  RETURN_IF_ERROR(context.ReadRecords(segments, [&](Record record) {
+    AddToDigest(HashBytes(record.payload), *context.summary().mutable_received_row_digest());
+    ASSIGN_OR_RETURN(const uint64_t revision, ConsumeVarint(record.payload));
+    payloads_by_revision.emplace_back(revision, record.payload);
+    return absl::OkStatus();
+  }));
+  std::ranges::sort(payloads_by_revision);
+
+  WriteOverlay overlay(layout.dimension());
+  std::vector<float> vector(layout.dimension());
+  for (const auto& [revision, bytes] : payloads_by_revision) {
+    std::string_view payload = bytes;
+    ASSIGN_OR_RETURN(const uint64_t kind, ConsumeVarint(payload));
+    RowWrite write{static_cast<pb::WriteKind>(kind)};
+    ASSIGN_OR_RETURN(write.column_mask, ConsumeVarint(payload));
+    ASSIGN_OR_RETURN(write.tuple,
+                     ConsumeAttributeTuple(layout.attribute_type_keys_size(), payload));
+    const std::string tuple = ClearKeysOfOtherTypes(write.tuple, layout);
+    write.tuple = tuple;
+    if (write.kind == pb::WRITE_KIND_UPSERT) {
+      ASSIGN_OR_RETURN(write.id,
+                       GetWriteFormat(write.kind, vector.size()).Consume(payload, vector));
+      write.vector = vector;
+    } else {
+      ASSIGN_OR_RETURN(write.id, ConsumeValue<uint64_t>(payload));
+    }
+    overlay.AddWrite(write);
+  }
+  return overlay;
+}
+
+absl::Status WriteLiveRows(const VectorBatch& rows, uint32_t bucket, ShuffleWriter& writer,
+                           TaskContext& context) {
+  AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest(),
+                  rows.attribute_tuples);
+  const VectorFormat format(kL2, context.layout().dimension(),
+                            static_cast<ElementType>(context.input().snapshot().element_type()));
+  std::string payload;
+  for (size_t row = 0; row < rows.ids.size(); ++row) {
+    AddToDigest(rows.ids[row], *context.summary().mutable_id_digest());
+    payload.clear();
+    format.Append(rows.ids[row], rows.vectors.row(row), payload);
+    if (!rows.attribute_tuples.empty()) payload += rows.attribute_tuples[row];
+    RETURN_IF_ERROR(writer.Add(bucket, payload));
+  }
+  return absl::OkStatus();
+}
+
+using InputRowById = absl::flat_hash_map<uint64_t, uint64_t>;
+
+// Adds the rows of a BLOB_ROUTED_ROWS `segment` to `input_row_by_id`, which must lack their ids.
+absl::StatusOr<VectorBatch> DecodeRoutedRows(const TaskContext& context, std::string_view segment,
+                                             InputRowById& input_row_by_id) {
+  const pb::BuildLayout& layout = context.layout();
+  // kL2 leaves the values as they are stored.
+  const VectorFormat format(kL2, layout.dimension(),
+                            static_cast<ElementType>(layout.element_type()));
+  VectorBatch rows{Matrix(0, layout.dimension())};
+  std::vector<float> vector(layout.dimension());
+  while (!segment.empty()) {
+    ASSIGN_OR_RETURN(Record record, ConsumeRecord(segment));
+    ASSIGN_OR_RETURN(const uint64_t input_row, ConsumeVarint(record.payload));
+    ASSIGN_OR_RETURN(const uint64_t id, format.Consume(record.payload, vector));
+    if (const auto [entry, is_new] = input_row_by_id.emplace(id, input_row); !is_new) {
+      ASSIGN_OR_RETURN(const auto snapshot, context.ReadMessage<pb::Snapshot>(pb::BLOB_SNAPSHOT));
+      return MakeRepeatedIdError(snapshot, id, entry->second, input_row);
+    }
+    rows.ids.push_back(id);
+    rows.vectors.AppendRow(vector);
+    ASSIGN_OR_RETURN(const std::string_view tuple,
+                     ConsumeAttributeTuple(layout.attribute_type_keys_size(), record.payload));
+    if (!tuple.empty()) rows.attribute_tuples.emplace_back(tuple);
+  }
+  return rows;
+}
+
+absl::Status MergeBucket(TaskContext& context, uint32_t bucket) {
+  ASSIGN_OR_RETURN(const WriteOverlay overlay, ReadBucketWrites(context, bucket));
+  ShuffleWriter retained_rows(context, pb::BLOB_RETAINED_ROWS);
+  InputRowById input_row_by_id;
+  const auto merge_segment = [&](const pb::Blob&, const std::string& segment) {
+    ASSIGN_OR_RETURN(VectorBatch rows, DecodeRoutedRows(context, segment, input_row_by_id));
+    AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_received_row_digest(),
+                    rows.attribute_tuples);
+    overlay.ApplyTo(rows);
+    return WriteLiveRows(rows, bucket, retained_rows, context);
+  };
+  RETURN_IF_ERROR(
+      context.ReadBlobs(context.blobs().Find(pb::BLOB_ROUTED_ROWS, bucket), merge_segment));
+  RETURN_IF_ERROR(retained_rows.Flush());
+  ShuffleWriter upserted_rows(context, pb::BLOB_UPSERTED_ROWS);
+  RETURN_IF_ERROR(WriteLiveRows(overlay.GetUpsertedRows(), bucket, upserted_rows, context));
+  return upserted_rows.Flush();
+}
+
+// The rows of a rebuild must be those that its version was proven to have.
+absl::Status CheckRebuiltRows(const BuildHistory& history, const pb::MultisetDigest& row_digest) {
+  if (!history.spec().has_rebuilt_manifest()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto base,
+                   ReadManifest(history.store(), history.spec().rebuilt_manifest()));
+  if (!base.has_stored_rows() || AreDigestsEqual(row_digest, base.stored_rows().row_digest())) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("the ", row_digest.count(),
+                   " rows that the build read are not those of version ", base.version()));
+}
+
+}  // namespace
+
+uint32_t GetMergeBucket(uint64_t id, uint32_t bucket_count) {
+  return CombineHashes(kBucketSeed, id) % bucket_count;
+}
+
+absl::Status PinLogRanges(TaskContext& context) {
+  const pb::BuildSpec& spec = context.spec();
+  const StoredLog log(context.store(), spec.index());
+  auto& range_ends = *context.summary().mutable_log_range_ends();
+  uint64_t log_bytes = 0;
+  for (uint64_t revision = spec.base_revision(); revision > spec.input_revision();) {
+    RETURN_IF_ERROR(context.CheckCancelled());
+    ASSIGN_OR_RETURN(const auto segments, log.ListSegments(revision - 1, kSegmentsPerTask));
+    if (segments.empty()) return log.CreateMissingRecordError(spec.input_revision());
+    uint64_t range_bytes = kLogBytesPerTask;
+    for (const SegmentObject& segment : segments) {
+      if (revision <= spec.input_revision()) break;
+      if (range_bytes >= kLogBytesPerTask) {
+        range_ends.Add(revision);
+        range_bytes = 0;
+      }
+      range_bytes += segment.info.size;
+      log_bytes += segment.info.size;
+      revision = segment.previous_revision;
+    }
+  }
+  std::ranges::reverse(range_ends);
+  pb::BuildLayout& layout = *context.summary().mutable_layout();
+  const uint64_t bucket_row_count = std::min(
+      kMaxRowsPerBucket, kRouteTasksPerBucket * GetInputTaskRowCount(layout.vector_count()));
+  layout.set_merge_bucket_count(
+      1 + std::max(layout.vector_count() / bucket_row_count,
+                   log_bytes * kWorkerBytesPerLogByte / spec.worker_memory_bytes()));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<StagePlan> PlanRouteWritesStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  StageBuilder stage(history, pb::STAGE_ROUTE_WRITES);
+  uint64_t revision = history.spec().input_revision();
+  for (const uint64_t end_revision : pin->summaries[0].log_range_ends()) {
+    pb::BuildSpec& spec = *stage.AddTask(pb::TASK_ROUTE_WRITES).mutable_spec();
+    spec.set_input_revision(std::exchange(revision, end_revision));
+    spec.set_base_revision(end_revision);
+  }
+  ASSIGN_OR_RETURN(std::vector<pb::Snapshot> parts, ReadSnapshotParts(history));
+  for (pb::Snapshot& part : parts) {
+    *stage.AddTask(pb::TASK_ROUTE_ROWS).mutable_snapshot() = std::move(part);
+  }
+  RETURN_IF_ERROR(
+      RequireConsistentMessage(pin->summaries[0], revision == history.spec().base_revision()));
+  return stage.Finish();
+}
+
+absl::Status RunRouteRowsTask(TaskContext& context) {
+  pb::TaskSummary& summary = context.summary();
+  const pb::BuildLayout& layout = context.layout();
+  *summary.mutable_layout() = layout;
+  const VectorFormat format = context.GetVectorFormat();
+  ShuffleWriter writer(context, pb::BLOB_ROUTED_ROWS);
+  IdRange id_range;
+  std::string payload;
+  const auto route_batch = [&](const InputBatch& batch) -> absl::Status {
+    AddRowsToDigest(batch, *summary.mutable_row_digest());
+    id_range.AddRange(batch.id_range);
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      payload.clear();
+      AppendVarint(batch.first_row + row, payload);
+      format.Append(batch.ids[row], batch.stored_vectors.row(row), payload);
+      if (!batch.attribute_tuples.empty()) {
+        payload += batch.attribute_tuples[row];
+        CollectTypeKeys(batch.attribute_tuples[row],
+                        *summary.mutable_layout()->mutable_attribute_type_keys());
+      }
+      RETURN_IF_ERROR(
+          writer.Add(GetMergeBucket(batch.ids[row], layout.merge_bucket_count()), payload));
+    }
+    return context.CheckCancelled();
+  };
+  RETURN_IF_ERROR(ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
+                               route_batch));
+  summary.set_min_id(id_range.min_id);
+  summary.set_max_id(id_range.max_id);
+  return writer.Flush();
+}
+
+absl::Status RunRouteWritesTask(TaskContext& context) {
+  const pb::BuildSpec& spec = context.spec();
+  const pb::BuildLayout& layout = context.layout();
+  pb::TaskSummary& summary = context.summary();
+  *summary.mutable_layout() = layout;
+  WriteSchema schema{spec.model_tag(), spec.metric(), layout.dimension()};
+  for (const std::string& name : spec.input_options().attribute_columns()) {
+    schema.attributes.push_back({name});
+  }
+  const auto fits_element_type = [&](float value) {
+    return CanRepresent(static_cast<ElementType>(layout.element_type()), value);
+  };
+  ShuffleWriter writer(context, pb::BLOB_ROUTED_WRITES);
+  std::string payload;
+  const auto route_record = [&](const pb::WriteRecord& record) {
+    RETURN_IF_ERROR(context.CheckCancelled());
+    const ProjectedWrite write = ProjectRecord(record, schema);
+    summary.set_has_signed_writes(summary.has_signed_writes() || write.has_signed_ids);
+    if (!std::ranges::all_of(write.vectors, fits_element_type)) {
+      summary.mutable_layout()->set_element_type(static_cast<uint32_t>(ElementType::kFloat32));
+    }
+    return ForEachRowWrite(write, schema.attributes.size(), [&](const RowWrite& row_write) {
+      EncodeWrite(write.revision, row_write, payload);
+      AddToDigest(HashBytes(payload), *summary.mutable_sent_row_digest());
+      return writer.Add(GetMergeBucket(row_write.id, layout.merge_bucket_count()), payload);
+    });
+  };
+  RETURN_IF_ERROR(ReadLogRecords(context.store(), spec.index(), spec.input_revision(),
+                                 spec.base_revision(), route_record));
+  return writer.Flush();
+}
+
+absl::StatusOr<StagePlan> PlanMergeWritesStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* route, history.GetOutput(pb::STAGE_ROUTE_WRITES));
+  ASSIGN_OR_RETURN(const pb::Blob input_blob, GetSnapshotBlob(history));
+  ASSIGN_OR_RETURN(const auto input, history.reader().ReadMessage<pb::Snapshot>(input_blob));
+  pb::Snapshot merged = DescribeStoredRows(input, /*segments=*/{}, history.reader());
+  pb::BuildLayout layout = history.layout();
+  IdRange id_range;
+  bool has_signed_ids = input.has_signed_ids();
+  for (const pb::TaskSummary& summary : route->summaries) {
+    const auto& type_keys = summary.layout().attribute_type_keys();
+    RETURN_IF_ERROR(
+        RequireConsistentMessage(summary, type_keys.size() == layout.attribute_type_keys_size()));
+    for (int column = 0; column < type_keys.size(); ++column) {
+      if (!type_keys[column].empty()) layout.set_attribute_type_keys(column, type_keys[column]);
+    }
+    if (summary.layout().element_type() != layout.element_type()) {
+      merged.set_element_type(static_cast<uint32_t>(ElementType::kFloat32));
+    }
+    id_range.AddRange({summary.min_id(), summary.max_id()});
+    has_signed_ids |= summary.has_signed_writes() || summary.min_id() < 0;
+  }
+  RETURN_IF_ERROR(id_range.CheckFitsOneType());
+  merged.set_has_signed_ids(has_signed_ids);
+
+  StageBuilder stage(history, pb::STAGE_MERGE_WRITES);
+  stage.AddKeyedTasks(pb::TASK_MERGE_WRITES, layout.merge_bucket_count(), [&](pb::TaskInput& task) {
+    *task.mutable_layout() = layout;
+    *task.mutable_snapshot() = merged;
+    AddBlob(input_blob, task);
+    AddKeyedBlobs(route->blobs, pb::BLOB_ROUTED_ROWS, task);
+    AddKeyedBlobs(route->blobs, pb::BLOB_ROUTED_WRITES, task);
+  });
+  // No later stage reads the input files.
+  AddBlob(input_blob, stage.AddTask(pb::TASK_CHECK_INPUTS));
+  return stage.Finish();
+}
+
+absl::Status RunMergeWritesTask(TaskContext& context) {
+  *context.summary().mutable_layout() = context.layout();
+  *context.summary().mutable_merged_rows() = context.input().snapshot();
+  return context.ForEachKey([&](uint32_t bucket) { return MergeBucket(context, bucket); });
+}
+
+absl::StatusOr<pb::MultisetDigest> GetMergedRowDigest(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* route, history.GetOutput(pb::STAGE_ROUTE_WRITES));
+  ASSIGN_OR_RETURN(const StageOutput* merge, history.GetOutput(pb::STAGE_MERGE_WRITES));
+  pb::MultisetDigest sent = SumDigests(*route, &pb::TaskSummary::row_digest);
+  RETURN_IF_ERROR(CheckRebuiltRows(history, sent));
+  MergeDigest(SumDigests(*route, &pb::TaskSummary::sent_row_digest), sent);
+  const pb::MultisetDigest received = SumDigests(*merge, &pb::TaskSummary::received_row_digest);
+  if (AreDigestsEqual(sent, received)) return SumDigests(*merge, &pb::TaskSummary::row_digest);
+  return absl::FailedPreconditionError(
+      absl::StrCat("the ", received.count(), " rows and writes that were merged are not the ",
+                   sent.count(), " that were read"));
+}
+
+absl::StatusOr<StagePlan> PlanPinMergedRowsStage(BuildHistory& history, pb::TaskKind kind) {
+  ASSIGN_OR_RETURN(const pb::MultisetDigest digest, GetMergedRowDigest(history));
+  if (digest.count() == 0) {
+    return absl::FailedPreconditionError(absl::StrCat("the writes up to revision ",
+                                                      history.spec().base_revision(),
+                                                      " delete every row of the input"));
+  }
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  StageBuilder stage(history, pb::STAGE_PIN);
+  pb::TaskInput& task = stage.AddTask(kind);
+  ASSIGN_OR_RETURN(*task.mutable_snapshot(), DescribeMergedRows(history));
+  // Their keys change if a merge task is recomputed.
+  task.mutable_snapshot()->clear_files();
+  ASSIGN_OR_RETURN(const StageOutput* merge, history.GetOutput(pb::STAGE_MERGE_WRITES));
+  *task.mutable_layout() = merge->summaries[0].layout();
+  StagePlan plan = stage.Finish();
+  plan.warnings.assign(pin->summaries[0].warnings().begin(), pin->summaries[0].warnings().end());
+  return plan;
+}
+
+}  // namespace flashvec
