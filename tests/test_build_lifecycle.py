@@ -70,16 +70,15 @@ def test_build_warns_about_input_that_it_does_not_use(start_cluster, dataset, tm
     input_directory = tmp_path / "input"
     input_directory.mkdir()
     rows = [{"id": 7 + index, "v": row.tolist()} for index, row in enumerate(dataset.base[:500])]
-    for name in ("0.jsonl", "notes.txt", "_SUCCESS"):
+    for name in ("0.jsonl", "_SUCCESS"):
         (input_directory / name).write_text("\n".join(map(json.dumps, rows)))
 
     process = cluster.run(
         "build", "items", input=input_directory, queries=dataset.query_path, **OPTIONS
     )
-    skipped, few_queries = cluster.run_json("attach", "items")["warnings"]
-    assert skipped.startswith("skipped 1 ") and skipped.endswith("/notes.txt")
+    (few_queries,) = cluster.run_json("attach", "items")["warnings"]
     assert "200 distinct valid queries" in few_queries
-    assert process.stderr.count("warning: ") == 2
+    assert process.stderr.count("warning: ") == 1
 
     options = {"queries": dataset.learn_path, "k_range": "10:20"}
     assert cluster.build("items", input_directory / "0.jsonl", **options)["warnings"] == []

@@ -14,7 +14,7 @@ ROW_COUNT = 120
 VECTORS = np.random.default_rng(0).normal(size=(ROW_COUNT, 4)).astype(np.float32)
 ROW_INDICES = list(range(ROW_COUNT))
 IDS = list(range(1000, 1000 + ROW_COUNT))
-OPTIONS = {"metric": "l2", "encoding": "raw", "k_range": "1:2"}
+OPTIONS = {"metric": "l2", "encoding": "raw", "k_range": "1:2", "allow_schema_change": True}
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +58,7 @@ def test_ambiguous_file_order_needs_an_option(cluster, tmp_path):
     assert cluster.run_json("bench", "items", timeout_ms=30_000, **load)["recall_mean"] == 1
 
     with flashvec.AdminClient.from_config(cluster.config_path) as admin:
-        admin.build("items", shell_glob, "l2", file_order="listed", use_raw_encoding=True)
+        admin.build("items", shell_glob, "l2", file_order="listed", allow_schema_change=True)
     assert search_ids(cluster) == ROW_INDICES[:20] + ROW_INDICES[40:] + ROW_INDICES[20:40]
 
 

@@ -2,6 +2,8 @@
 
 import json
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import flashvec
@@ -60,6 +62,24 @@ def test_omitted_options_follow_the_served_version(cluster, write_export, vector
     assert get_schema(third) == get_schema(first)
     result = cluster.connect().search("follows", vectors[1], 10, filter={"size": 1}, timeout=60)
     assert (result.version, result.ids[0]) == (3, 2)
+
+
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_id_and_embedding_columns_are_inherited_while_the_input_has_them(cluster, vectors, tmp_path, suffix):
+    def build_and_find_first_row(columns, **options):
+        table, path = pa.table(columns), tmp_path / f"items.{suffix}"
+        if suffix == "parquet":
+            pq.write_table(table, path)
+        else:
+            path.write_text("\n".join(map(json.dumps, table.to_pylist())))
+        cluster.build(suffix, path, k_range="1:1", encoding="raw", **options)
+        return cluster.connect().search(suffix, vectors[0], 1, timeout=60).ids[0]
+
+    ids = range(7, 7 + ROW_COUNT)
+    columns = {"id": ids[::-1], "embedding": list(vectors[::-1]), "item": ids, "tower": list(vectors)}
+    assert build_and_find_first_row(columns, id_column="item", embedding_column="tower") == 7
+    assert build_and_find_first_row(columns | {"id": range(ROW_COUNT)}) == 7
+    assert build_and_find_first_row({"id": ids, "embedding": list(vectors)}) == 7
 
 
 def test_incompatible_options_are_refused_before_the_build_starts(cluster, write_export):

@@ -52,6 +52,7 @@ class HotDriveTest : public ::testing::Test {
     view->indexes["test"] = {.name = "test",
                              .denylist = std::make_shared<Denylist>(),
                              .current_versions = {{"", 1}},
+                             .default_version = 1,
                              .versions = {{1, version}}};
     node->thread().PostView(std::move(view));
     return node;

@@ -93,6 +93,30 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
   return absl::OkStatus();
 }
 
+// Clears the inherited columns of `snapshot` that the first file with columns lacks.
+absl::Status ClearAbsentInheritedColumns(const pb::BuildSpec& spec,
+                                         std::span<const std::string> uris, ObjectStore& store,
+                                         pb::Snapshot& snapshot) {
+  if (!spec.inherits_embedding_column() && !spec.inherits_id_column()) return absl::OkStatus();
+  std::vector<std::string> columns;
+  for (size_t index = 0; index < uris.size() && columns.empty(); ++index) {
+    ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris[index]));
+    const auto reader = VectorReader::Open(file, {.ignores_ids = true, .ignores_vectors = true});
+    // The file is a matrix, or InspectFile reports the error.
+    if (absl::IsInvalidArgument(reader.status())) break;
+    RETURN_IF_ERROR(reader.status());
+    columns = (*reader)->schema().other_columns;
+  }
+  if (spec.inherits_embedding_column() &&
+      std::ranges::count(columns, spec.embedding_column()) == 0) {
+    snapshot.clear_embedding_column();
+  }
+  if (spec.inherits_id_column() && std::ranges::count(columns, spec.id_column()) == 0) {
+    snapshot.clear_id_column();
+  }
+  return absl::OkStatus();
+}
+
 // Returns the type name of each attribute of the served version, which may have expired.
 absl::StatusOr<std::map<std::string, std::string_view>> ReadServedAttributeTypes(
     const pb::BuildSpec& spec, ObjectStore& store) {
@@ -318,6 +342,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
   ASSIGN_OR_RETURN(const std::vector<std::string> uris, snapshot.is_query_log()
                                                             ? ListQueryFiles(spec, store)
                                                             : ListInputFiles(spec, store));
+  RETURN_IF_ERROR(ClearAbsentInheritedColumns(spec, uris, store, snapshot));
   ASSIGN_OR_RETURN(auto served_types, ReadServedAttributeTypes(spec, store));
   ChoosePartitionTypes(uris, std::move(served_types), snapshot, warnings);
   std::vector<InspectedFile> files(uris.size());

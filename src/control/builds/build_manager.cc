@@ -280,7 +280,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
       ASSIGN_OR_RETURN(
           replaced_schema,
           FillOmittedOptions(context_.store, index.versions().at(replaced_version), request));
-      record.set_inherited_column_options(FormatInheritedColumns(sent_request, request));
+      record.set_inherits_embedding_column(sent_request.embedding_column() !=
+                                           request.embedding_column());
+      record.set_inherits_id_column(sent_request.id_column() != request.id_column());
+      record.set_inherits_attribute_columns(sent_request.input_options().attribute_columns_size() !=
+                                            request.input_options().attribute_columns_size());
     }
   }
   RETURN_IF_ERROR(logs_->DiscardWritesIfDropped(request.index()));

@@ -34,11 +34,11 @@ absl::Status RetryWhileUnavailable(const std::stop_token& stop_token,
 
 // An error in the input may concern a column that the request does not name.
 absl::Status AddInheritedOptions(const pb::BuildRecord& record, const absl::Status& error) {
-  if (!absl::IsInvalidArgument(error) || record.inherited_column_options().empty()) return error;
-  return absl::InvalidArgumentError(
-      absl::StrFormat("%s (the build took%s from the served version; --attribute-columns \"\" "
-                      "--allow-schema-change removes the attributes)",
-                      error.message(), record.inherited_column_options()));
+  if (!absl::IsInvalidArgument(error) || !record.inherits_attribute_columns()) return error;
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%s (the build has the attributes of the served version; to change them, pass "
+      "--attribute-columns, which may be \"\", and --allow-schema-change)",
+      error.message()));
 }
 
 }  // namespace

@@ -77,6 +77,8 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   if (record.has_served_manifest()) *spec.mutable_served_manifest() = record.served_manifest();
   spec.set_requires_served_space(record.requires_served_space());
   spec.set_requires_served_schema(record.requires_served_schema());
+  spec.set_inherits_embedding_column(record.inherits_embedding_column());
+  spec.set_inherits_id_column(record.inherits_id_column());
   spec.set_prefers_signed_ids(record.prefers_signed_ids());
   spec.set_base_revision(record.base_revision());
   spec.set_input_revision(record.input_revision());

@@ -1,10 +1,6 @@
 #include "control/builds/omitted_options.h"
 
 #include <algorithm>
-#include <string_view>
-
-#include <absl/strings/str_cat.h>
-#include <absl/strings/str_join.h>
 
 #include "build/space/space_change.h"
 #include "catalog/records.h"
@@ -68,20 +64,6 @@ absl::StatusOr<v1::VersionSummary> FillOmittedOptions(ObjectStore& store,
   FillSchemaOptions(schema, request);
   if (manifest.ok()) FillManifestOptions(*manifest, request);
   return schema;
-}
-
-std::string FormatInheritedColumns(const v1::StartBuildRequest& request,
-                                   const v1::StartBuildRequest& filled_request) {
-  std::string flags;
-  const auto add_flag = [&](std::string_view flag, std::string_view value,
-                            std::string_view filled_value) {
-    if (value != filled_value) absl::StrAppend(&flags, " ", flag, " ", filled_value);
-  };
-  add_flag("--id-column", request.id_column(), filled_request.id_column());
-  add_flag("--embedding-column", request.embedding_column(), filled_request.embedding_column());
-  add_flag("--attribute-columns", absl::StrJoin(request.input_options().attribute_columns(), ","),
-           absl::StrJoin(filled_request.input_options().attribute_columns(), ","));
-  return flags;
 }
 
 }  // namespace flashvec

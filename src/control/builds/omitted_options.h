@@ -20,8 +20,4 @@ absl::StatusOr<v1::VersionSummary> FillOmittedOptions(ObjectStore& store,
                                                       const pb::VersionRecord& served,
                                                       v1::StartBuildRequest& request);
 
-// The column options that only `filled_request` has, each as " --flag value".
-std::string FormatInheritedColumns(const v1::StartBuildRequest& request,
-                                   const v1::StartBuildRequest& filled_request);
-
 }  // namespace flashvec

@@ -58,6 +58,7 @@ class HotSpotTest : public ::testing::Test {
     view.indexes["test"] = {.name = "test",
                             .denylist = std::make_shared<Denylist>(),
                             .current_versions = {{"", 1}},
+                            .default_version = 1,
                             .versions = {{1, version}}};
     return std::make_shared<ServingView>(std::move(view));
   }

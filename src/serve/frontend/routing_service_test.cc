@@ -23,6 +23,7 @@ class RoutingServiceTest : public ::testing::Test {
                              .epoch = 7,
                              .denylist = std::make_shared<Denylist>(),
                              .current_versions = {{"", 1}},
+                             .default_version = 1,
                              .versions = {{1, version}}};
     placement_request_.set_index("test");
     chunk_request_.set_index("test");

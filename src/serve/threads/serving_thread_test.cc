@@ -84,6 +84,7 @@ class QueryPathTest : public ::testing::Test {
                           .epoch = kEpoch,
                           .denylist = denylist_,
                           .current_versions = {{"", 1}},
+                          .default_version = 1,
                           .versions = {{1, version}}};
   }
 
