@@ -81,6 +81,7 @@ ResidualErrorModel::ResidualErrorModel(const Codec& codec, const char* list,
       product_(ComputeProductStatistics(header_, list + codec.layout().fields_offset,
                                         scratch.query_residual)),
       metric_(codec.metric()),
+      has_transform_error_(metric_ == kInnerProduct || codec.transforms().size() > 1),
       magnitude_bits_(GetMagnitudeBits(metric_, codec.ToProto().factor_bytes())),
       reference_distance_(scratch.reference_distance),
       radial_component_(scratch.radial_component) {}
@@ -88,7 +89,7 @@ ResidualErrorModel::ResidualErrorModel(const Codec& codec, const char* list,
 float ResidualErrorModel::EstimateError(uint32_t factors, float distance) const {
   const double distance_scale = metric_ == kCosine ? 0.5 : 1;
   const double transform_variance =
-      metric_ == kInnerProduct ? ComputeSquare(kRelativeTransformError * reference_distance_) : 0;
+      has_transform_error_ ? ComputeSquare(kRelativeTransformError * reference_distance_) : 0;
   const uint32_t magnitude_code = factors & ((1U << magnitude_bits_) - 1);
   const double rounded_magnitude = DecodeMagnitude(header_, magnitude_code);
   const double magnitude_step = DecodeMagnitude(header_, magnitude_code + 1) - rounded_magnitude;

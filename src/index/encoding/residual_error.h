@@ -31,6 +31,7 @@ class ResidualErrorModel {
   ResidualHeader header_;
   ProductStatistics product_;
   Metric metric_;
+  bool has_transform_error_;
   size_t magnitude_bits_;
   float reference_distance_;
   float radial_component_;
