@@ -61,10 +61,10 @@ in `HasQuorum` and its callers. "Old clone" is the run of the third bound. The l
 | The rule, except when a process starts | 0 | 51,101 | Hides a change | 9.5 to 10.2 s | Changes work |
 | **The rule** | 0 | 51,262 | Safe | 9.5 to 10.2 s | Changes work |
 
-Seeds 2,000 to 5,999 of the rule acknowledged 101,581 more changes and hid none. It halves the changes in this mix because
+Seeds 2,000 to 9,999 of the rule acknowledged 205,275 more changes and hid none. It halves the changes in this mix because
 each waits 5.5 s while a second process with the id keeps calling its peers.
 
-In 20 of the 6,000 seeds the cluster had not fully recovered 60 s after the faults. In the two such runs that were traced, from an
+In 37 of the 10,000 seeds the cluster had not fully recovered 60 s after the faults. In the two such runs that were traced, from an
 earlier fault mix, the clone with the vote had crashed while another of three members was unfenced. That is the first bound, and
 needs `remove-node --force`.
 

@@ -20,8 +20,6 @@ constexpr std::string_view kIndexPrefix = "serving/indexes/";
 constexpr std::string_view kNodePrefix = "serving/nodes/";
 constexpr std::string_view kNodeLeasePrefix = "serving/leases/";
 constexpr std::string_view kRegistrationPrefix = "serving/registered/";
-// The format of the first release whose nodes replicate the catalog.
-constexpr uint32_t kFirstReplicatedFormat = 3;
 
 template <typename Record>
 absl::StatusOr<CatalogEntry<Record>> ParseEntry(const EtcdEntry& entry) {
@@ -116,19 +114,10 @@ bool Catalog::IsNodeRunning(std::string_view node_id) const {
 bool Catalog::IsNodeAvailable(std::string_view node_id) const {
   if (!IsNodeRunning(node_id)) return false;
   const pb::NodeRecord& node = *FindNode(node_id);
-  if (GetMaxFormatVersion(node) < kFirstReplicatedFormat) return true;
   const bool may_hold_lease =
       ContainsNode(cluster->members(), node_id) ||
       cluster->nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_GRANTED;
   return may_hold_lease && node.catalog_error().empty() && !silent_nodes.contains(node_id);
-}
-
-uint32_t Catalog::GetMaxFormatVersion(const pb::NodeRecord& node) const {
-  if (node.max_format_version() != 0) return node.max_format_version();
-  // A node of 0.3.0 reports an error until it is a member. Earlier ones serve without being one.
-  const bool replicates_catalog =
-      ContainsNode(cluster->members(), node.id()) || !node.catalog_error().empty();
-  return replicates_catalog ? kFirstReplicatedFormat : kFirstReplicatedFormat - 1;
 }
 
 absl::Status Catalog::CheckNodesReadFormat(uint32_t format_version) const {
@@ -137,7 +126,7 @@ absl::Status Catalog::CheckNodesReadFormat(uint32_t format_version) const {
     // A member without a lease may only be paused or cut off.
     const bool may_run = IsNodeRunning(node_id) ||
                          (!node->is_withdrawn() && ContainsNode(cluster->members(), node_id));
-    if (may_run && GetMaxFormatVersion(*node) < format_version) node_ids.push_back(node_id);
+    if (may_run && node->max_format_version() < format_version) node_ids.push_back(node_id);
   }
   if (node_ids.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(

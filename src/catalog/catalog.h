@@ -69,8 +69,6 @@ struct Catalog : CatalogRecords {
   bool HasUnrecordedRestart(std::string_view node_id) const;
   // True if the node is running, may hold a serving lease, has one and can be reached.
   bool IsNodeAvailable(std::string_view node_id) const;
-  // The newest format that `node` reads.
-  uint32_t GetMaxFormatVersion(const pb::NodeRecord& node) const;
   // Returns FAILED_PRECONDITION, naming them, if running nodes or members that have not shut down
   // cannot read `format_version`.
   absl::Status CheckNodesReadFormat(uint32_t format_version) const;

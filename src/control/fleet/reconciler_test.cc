@@ -44,6 +44,9 @@ class ReconcilerTest : public ::testing::Test {
     nodes_[node_id].set_id(node_id);
     nodes_[node_id].set_drive_capacity_bytes(100 * kShardBytes);
     catalog_.leased_nodes.insert(node_id);
+    const auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
+    cluster->add_members(node_id);
+    catalog_.cluster.record = cluster;
   }
 
   void KillNode(const std::string& node_id) {
@@ -876,7 +879,7 @@ TEST_F(ReconcilerTest, ReplacesALostNodeOnlyAfterTheDelay) {
 
 TEST_F(ReconcilerTest, ADrainingNodeServesUntilItsReplacementsAreReady) {
   PublishVersions(1);
-  auto cluster = std::make_shared<pb::ClusterRecord>();
+  auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
   cluster->add_draining_nodes("b");
   catalog_.cluster.record = cluster;
   stalled_nodes_ = {"a", "c", "d"};
@@ -891,7 +894,7 @@ TEST_F(ReconcilerTest, ADrainingNodeServesUntilItsReplacementsAreReady) {
 TEST_F(ReconcilerTest, ADrainReportsAnUnreachableStoreOrADownReplica) {
   PublishVersions(1);
   const auto replicas = index_.placements().at(100).nodes();
-  auto cluster = std::make_shared<pb::ClusterRecord>();
+  auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
   cluster->add_draining_nodes(replicas[0]);
   catalog_.cluster.record = cluster;
   const auto describe_draining_node = [&] {
@@ -951,7 +954,7 @@ TEST_F(ReconcilerTest, ADrainKeepsItsReplicasUntilLostNodesAreRemoved) {
   RunRound();
   RunRound(FleetOptions().node_replacement_delay);
   RunRounds();
-  auto cluster = std::make_shared<pb::ClusterRecord>();
+  auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
   cluster->add_draining_nodes("a");
   catalog_.cluster.record = cluster;
   RunRounds();
@@ -977,7 +980,7 @@ TEST_F(ReconcilerTest, ADownNodeDoesNotDelayTheDrainOfAShardWithEnoughReadyRepli
   RunRound();
   KillNode("c");
   stalled_nodes_.insert("d");
-  auto cluster = std::make_shared<pb::ClusterRecord>();
+  auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
   cluster->add_draining_nodes("a");
   catalog_.cluster.record = cluster;
   RunRounds();

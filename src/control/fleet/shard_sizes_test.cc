@@ -57,28 +57,18 @@ TEST_F(NodeAvailabilityTest, AReplicaIsReadyOnlyOnAReachableMemberWithAServingLe
   }
 }
 
-TEST_F(NodeAvailabilityTest, ANodeOfFormat2ServesWithoutBeingAMemberAndBlocksNewerFormats) {
-  AddRunningNode("a").clear_max_format_version();
-  EXPECT_OK(catalog_.CheckNodesReadFormat(3));
-  AddRunningNode("old").clear_max_format_version();
-  EXPECT_TRUE(catalog_.IsReplicaReady("old", kShardId));
-  EXPECT_OK(catalog_.CheckNodesReadFormat(2));
-  EXPECT_THAT(catalog_.CheckNodesReadFormat(3),
-              IsError(absl::StatusCode::kFailedPrecondition, "upgrade old first"));
-}
-
-TEST_F(NodeAvailabilityTest, ASilentMemberOfFormat3BlocksNewerFormatsUntilItsShutdownOrEviction) {
+TEST_F(NodeAvailabilityTest, ASilentMemberOfFormat4BlocksNewerFormatsUntilItsShutdownOrEviction) {
   pb::NodeRecord& node = AddRunningNode("d");
-  node.clear_max_format_version();
+  node.set_max_format_version(4);
   catalog_.leased_nodes.erase("d");
-  EXPECT_OK(catalog_.CheckNodesReadFormat(3));
-  EXPECT_THAT(catalog_.CheckNodesReadFormat(4),
+  EXPECT_OK(catalog_.CheckNodesReadFormat(4));
+  EXPECT_THAT(catalog_.CheckNodesReadFormat(5),
               IsError(absl::StatusCode::kFailedPrecondition, "upgrade d first"));
   node.set_is_withdrawn(true);
-  EXPECT_OK(catalog_.CheckNodesReadFormat(4));
+  EXPECT_OK(catalog_.CheckNodesReadFormat(5));
   node.set_is_withdrawn(false);
   cluster_->mutable_members()->RemoveLast();
-  EXPECT_OK(catalog_.CheckNodesReadFormat(4));
+  EXPECT_OK(catalog_.CheckNodesReadFormat(5));
 }
 
 TEST_F(NodeAvailabilityTest, SizesOmitTheSpaceOfDownNodesAndLaterTheNodes) {

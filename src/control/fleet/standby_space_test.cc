@@ -41,7 +41,10 @@ class StandbySpaceTest : public ::testing::Test {
     record->set_drive_capacity_bytes(kShardBytes * 5 / 2);
     record->mutable_loaded_items()->Assign(shard_ids.begin(), shard_ids.end());
     catalog_.nodes[record->id()].record = record;
-    catalog_.leased_nodes.insert(record->id());
+    if (!catalog_.leased_nodes.insert(record->id()).second) return;
+    const auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
+    cluster->add_members(record->id());
+    catalog_.cluster.record = cluster;
   }
 
   pb::TagRecord& GetTag(const std::string& name) { return (*indexes_[name].mutable_tags())[""]; }

@@ -20,6 +20,7 @@ class ViewBuilderTest : public ::testing::Test {
     index_.set_change_count(5);
     index_.set_epoch(3);
     index_.set_last_reserved_version(1);
+    index_.set_default_tag_state(pb::IndexRecord::DEFAULT_TAG_STATE_SET);
     (*index_.mutable_tags())[""].set_current_version(1);
     (*index_.mutable_versions())[1].mutable_summary()->set_manifest_checksum(manifest_id_);
     state_.versions[manifest_id_].value = GetVersion().data;
@@ -37,7 +38,11 @@ class ViewBuilderTest : public ::testing::Test {
     Catalog catalog;
     catalog.leased_nodes = leased_nodes_;
     catalog.indexes["test"].record = std::make_shared<pb::IndexRecord>(index_);
+    const auto cluster = std::make_shared<pb::ClusterRecord>();
+    cluster->set_term(1);
+    catalog.cluster.record = cluster;
     for (const auto& [node_id, node] : nodes_) {
+      cluster->add_members(node_id);
       catalog.nodes[node_id].record = std::make_shared<pb::NodeRecord>(node);
     }
     return catalog;
