@@ -158,9 +158,9 @@ def check_index(options: argparse.Namespace) -> bool:
     return has_passed
 
 
-def main() -> None:
+def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("dataset", type=Path, help="a directory with base, query and learn files")
     parser.add_argument("--directory", type=Path, required=True, help="of the cluster")
@@ -170,7 +170,11 @@ def main() -> None:
     parser.add_argument("--query-count", type=int, default=1000)
     parser.add_argument("--build-arguments", default="", help="such as --selective-attribute=topic")
     parser.add_argument("--workers", type=int, default=4)
-    options = parse_dataset_arguments(parser)
+    return parser
+
+
+def main() -> None:
+    options = parse_dataset_arguments(create_parser(__doc__))
     with run_cluster(
         options.binary, options.directory, "--nodes", 1, "--workers", options.workers,
         "--threads-per-node", 1, "--drive-profile", "reference",

@@ -40,7 +40,7 @@ These are for 1,000,000 written rows in about 11,300 cells, of which 200 are res
 | Question | Measurement | Choice |
 | --- | --- | --- |
 | How to rank cells | By distance plus b times the squared radius, rows with log-normal norms under `l2` get a recall of 0.17, 0.92, 0.87 and 0.81 for b = -0.3, 0, 0.3 and 0.6, while `text` needs the fewest cells at 0.3. The cosine that a residual needs to reach the bound gives 0.92, and is within 3% of the fewest cells on all three datasets | The cosine, which has no parameter |
-| Move rows to nearer cells at a split | 4% to 6% fewer cells scanned, for a fifth more time per insertion | Removed |
+| Move rows to nearer cells at a split | 4% to 6% fewer cells scanned, for 14% to 44% more time per insertion | Removed |
 | Cluster in the metric of the queries' covariance | 333 instead of 325 cells on `rec`, and 547 instead of 451 on `tower` | Not built. I had expected a large gain under `ip` |
 | When to stop | Allowing the later half of the cells 0.8 and 1.2 times the miss rate gives 0.942 and 0.889 on `tower`. With a minimum of 20 cells, the worst 2% of the `rec` queries stopped at 0.74 or less | 0.9, and at least 64 cells or the square root of all. Those queries then have 0.80 |
 | When a row is an outlier, which every query scans | At 1.75 and 2.5 radii, `tower` with varying norms scans 686 and 188 cells | 2.5 |

@@ -1,7 +1,6 @@
 """Attribute filters, from the input's columns to the answers of every client."""
 
 import json
-import operator
 import re
 import urllib.request
 
@@ -12,21 +11,12 @@ import pytest
 
 import flashvec
 from harness import generate_dataset, search_exactly, wait_until
+from harness.filters import find_eligible_rows
 from harness.recall import assert_promise_holds
 
 ROW_COUNT = 30_000
 K = 200
 COLUMNS = "country,price,is_new,region"
-OPERATORS = {
-    "$eq": operator.eq,
-    "$ne": operator.ne,
-    "$in": lambda value, values: value in values,
-    "$nin": lambda value, values: value not in values,
-    "$lt": operator.lt,
-    "$lte": operator.le,
-    "$gt": operator.gt,
-    "$gte": operator.ge,
-}
 FILTERS = [
     {"is_new": True},
     {"price": {"$gte": -500, "$lt": 500}},
@@ -42,16 +32,6 @@ FILTERS = [
     {"country": "unknown"},
     {"country": {"$in": []}},
 ]
-
-
-def find_eligible_rows(rows, conditions):
-    def meets_condition(value, condition):
-        operands = condition if isinstance(condition, dict) else {"$eq": condition}
-        return value is not None and all(OPERATORS[op](value, operands[op]) for op in operands)
-
-    return np.flatnonzero(
-        [all(meets_condition(row.get(key), conditions[key]) for key in conditions) for row in rows]
-    )
 
 
 @pytest.fixture(scope="module")

@@ -39,6 +39,12 @@ void ConcurrentIdMap::Table::FindValues(std::span<const uint64_t> ids,
   }
 }
 
+void ConcurrentIdMap::Table::PrefetchIds(std::span<const uint64_t> ids) const {
+  for (const uint64_t id : ids) {
+    absl::PrefetchToLocalCache(&slots_[GetPresenceBit(id) / 8 * (MayContain(id) ? 1 : 0)]);
+  }
+}
+
 uint32_t ConcurrentIdMap::Table::ExchangeValue(uint64_t id, uint32_t value) {
   const uint64_t bit = GetPresenceBit(id);
   size_t index = bit / 8;

@@ -25,6 +25,8 @@ class ConcurrentIdMap {
     uint32_t FindValue(uint64_t id) const { return MayContain(id) ? ProbeValue(id) : 0; }
     // The same for each of `ids`, with overlapping cache misses.
     void FindValues(std::span<const uint64_t> ids, std::span<uint32_t> values) const;
+    // Speeds up FindValue for these ids.
+    void PrefetchIds(std::span<const uint64_t> ids) const;
 
    private:
     friend class ConcurrentIdMap;

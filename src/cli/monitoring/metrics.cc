@@ -108,6 +108,21 @@ void AddDriveMetrics(const v1::DriveStats& drive, const Labels& labels, MetricSe
                    drive.allocated_extent_count(), labels);
 }
 
+void AddWriteMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
+  metrics.AddValue("write_memory_bytes", "RAM of the writes that await compaction.",
+                   stats.write_memory_bytes());
+  metrics.AddValue("write_memory_budget_bytes", "At this RAM, further writes are refused.",
+                   stats.write_memory_budget_bytes());
+  uint64_t max_lag = 0;
+  for (const v1::VersionWriteStats& writes : stats.version_writes()) {
+    max_lag = std::max(max_lag, writes.head_revision() - writes.applied_revision());
+  }
+  metrics.AddValue("write_lag_revisions", "The most known revisions that a version lacks.",
+                   max_lag);
+  metrics.AddValue("write_stale_versions", "Versions that may be over 10 s behind their write log.",
+                   std::ranges::count_if(stats.version_writes(), &v1::VersionWriteStats::is_stale));
+}
+
 void AddProcessMetrics(const Security& security, MetricSet& metrics) {
   for (const auto& [option_name, expiry_time] : ListCertificateExpiries(security)) {
     metrics.AddValue("certificate_expiry_timestamp_seconds", "When a loaded TLS file expires.",
@@ -214,6 +229,7 @@ std::string FormatNodeMetrics(const v1::NodeStats& stats, const Security& securi
   metrics.AddValue("serving_threads", "Event loops.", stats.thread_count());
   AddProcessMetrics(security, metrics);
   AddQueryMetrics(stats, metrics);
+  AddWriteMetrics(stats, metrics);
   for (int index = 0; index < stats.drives_size(); ++index) {
     AddDriveMetrics(stats.drives(index), {{"drive", absl::StrCat(index)}}, metrics);
   }

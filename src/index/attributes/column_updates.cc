@@ -1,9 +1,7 @@
 #include "index/attributes/column_updates.h"
 
-#include <algorithm>
 #include <cstring>
 
-#include "index/attributes/attribute_dictionary.h"
 #include "util/prefetch.h"
 
 namespace flashvec {
@@ -27,27 +25,7 @@ UpdateRecord ReadRecord(const RecordArena& records, RecordHandle handle) {
   return record;
 }
 
-// The codes have the odd positions, and the keys that the dictionary lacks have those between them.
-using KeyPosition = unsigned __int128;
-
-KeyPosition FindPosition(const pb::AttributeColumn& column, std::string_view key) {
-  KeyBound bound{std::string(key)};
-  const KeyPosition smaller_count = CountPrecedingCodes(column, bound);
-  bound.is_after = true;
-  return smaller_count + CountPrecedingCodes(column, bound);
-}
-
-size_t GetBucket(const pb::AttributeColumn& column, KeyPosition position) {
-  return position * ColumnUpdates::kBucketCount / (2 * KeyPosition{column.max_code()} + 1);
-}
-
 }  // namespace
-
-uint64_t CountPrecedingCodes(const pb::AttributeColumn& column, const KeyBound& bound) {
-  if (bound.key.empty()) return 0;
-  if (bound.key == KeyRange::CreateUnbounded().upper.key) return column.max_code();
-  return CountSmallerValues(column, bound.is_after ? bound.key + '\0' : bound.key);
-}
 
 std::optional<std::string_view> ColumnUpdates::FindKey(RecordHandle latest_update,
                                                        uint64_t after_revision,
@@ -71,16 +49,9 @@ void ColumnUpdates::PrefetchKeys(std::span<const RecordHandle> latest_updates) c
 
 uint64_t ColumnUpdates::CountRowsInRanges(const pb::AttributeColumn& column,
                                           std::span<const KeyRange> ranges) const {
-  const auto find_bucket = [&](const KeyBound& bound, bool includes_key) {
-    return GetBucket(column, includes_key ? FindPosition(column, bound.key)
-                                          : 2 * KeyPosition{CountPrecedingCodes(column, bound)});
-  };
   uint64_t count = 0;
-  for (size_t bucket = 0; const auto& [lower, upper] : ranges) {
-    bucket = std::max(bucket, find_bucket(lower, !lower.is_after));
-    for (const size_t last = find_bucket(upper, upper.is_after); bucket <= last; ++bucket) {
-      count += (*histogram_)[bucket];
-    }
+  for (const size_t bucket : ListKeyBuckets(column, ranges, kBucketCount)) {
+    count += (*histogram_)[bucket];
   }
   return count;
 }
@@ -98,7 +69,7 @@ void ColumnUpdateWriter::SetKey(uint64_t id, std::string_view key, uint64_t revi
     ++updated_row_count_;
   }
   if (!is_hidden && !key.empty()) {
-    record.bucket = GetBucket(column_, FindPosition(column_, key));
+    record.bucket = FindKeyBucket(column_, key, histogram_.size());
     ++histogram_[record.bucket];
   }
   const RecordHandle handle = records_->AllocateRecord(kKeyOffset + key.size());

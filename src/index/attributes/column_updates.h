@@ -8,38 +8,13 @@
 #include <memory>
 #include <optional>
 #include <span>
-#include <string>
 #include <string_view>
 
-#include "flashvec/internal/codec.pb.h"
+#include "index/attributes/key_range.h"
 #include "util/concurrent_id_map.h"
 #include "util/record_arena.h"
 
 namespace flashvec {
-
-// A position between keys: just before `key`, or just after it.
-struct KeyBound {
-  std::string key;
-  bool is_after = false;
-
-  auto operator<=>(const KeyBound&) const = default;
-  bool Precedes(std::string_view other_key) const {
-    return is_after ? key < other_key : key <= other_key;
-  }
-};
-
-struct KeyRange {
-  // Has every key but that of a null.
-  static KeyRange CreateUnbounded() { return {{"", /*is_after=*/true}, {"\xff"}}; }
-
-  KeyBound lower;
-  KeyBound upper;
-
-  auto operator<=>(const KeyRange&) const = default;
-};
-
-// The number of codes whose keys precede `bound`.
-uint64_t CountPrecedingCodes(const pb::AttributeColumn& column, const KeyBound& bound);
 
 // The updates so far. Thread-safe, also while further ones are applied.
 class ColumnUpdates {

@@ -25,6 +25,8 @@ constexpr size_t kSamplesPerList = 2;
 constexpr size_t kSummaryHeaderBytes = 1;
 // The match rate of a group's samples includes this many matches at the rate of all groups.
 constexpr float kPriorMatchCount = 3;
+// A histogram omits the nulls, so it does not show how full its list is.
+constexpr float kMinAssumedFill = 0.5F;
 
 constexpr size_t kPrefetchDistance = 12;
 
@@ -99,11 +101,13 @@ void SummarizeList(const Codec& codec, const SummaryLayout& layout, const char* 
   }
 }
 
-// The conditions on one attribute, applied to the summaries of lists.
+// The conditions on one attribute, applied to the summaries of lists. With matching updates, they
+// accept every entry, since any list may have such a row.
 class SummaryCondition {
  public:
   SummaryCondition(const ColumnFilter& filter, const ColumnSection& section)
       : filter_(&filter), section_(section) {
+    if (filter.has_matching_updates) buckets_ = (uint64_t{1} << section.bucket_count) - 1;
     for (const CodeRange& range : filter.ranges) {
       buckets_ |= (uint64_t{2} << section.GetBucket(range.upper)) -
                   (uint64_t{1} << section.GetBucket(range.lower + 1));
@@ -118,7 +122,8 @@ class SummaryCondition {
           ReadPackedId(summary + section_.levels_offset, kLevelBits, std::countr_zero(rest));
       sum += level * level;
     }
-    return static_cast<float>(sum) / (kMaxLevel * kMaxLevel);
+    const float share = static_cast<float>(sum) / (kMaxLevel * kMaxLevel);
+    return filter_->has_matching_updates ? std::max(share, kMinAssumedFill) : share;
   }
 
   bool IsSampleInBuckets(const char* summary, size_t sample) const {
@@ -127,7 +132,8 @@ class SummaryCondition {
   }
 
   bool AcceptsSample(const char* summary, size_t sample) const {
-    return filter_->ContainsCode(section_.ReadSample(summary, sample));
+    return filter_->has_matching_updates ||
+           filter_->ContainsCode(section_.ReadSample(summary, sample));
   }
 
  private:
@@ -323,7 +329,13 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     match_rates[i] = (match_count + kPriorMatchCount) / (trial_count + prior_trial_count);
   }
   if (filter.IsFragmented()) CorrectMatchRatesByRank(list_samples, match_rates);
-  for (size_t i = 0; i < shares.size(); ++i) shares[i] *= match_rates[i];
+  float updated_share = 1;
+  for (const ColumnFilter& column : filter.columns()) {
+    if (column.has_matching_updates) updated_share *= static_cast<float>(column.row_share);
+  }
+  // A share of 0 would exclude the list.
+  updated_share = std::clamp(updated_share, 1e-12F, 1.0F);
+  for (size_t i = 0; i < shares.size(); ++i) shares[i] *= match_rates[i] * updated_share;
 }
 
 }  // namespace flashvec

@@ -51,11 +51,20 @@ ABSL_ATTRIBUTE_NO_SANITIZE_THREAD void EncodeResidual(std::span<const float> vec
 
 }  // namespace
 
-void RowCell::AppendRow(RecordHandle row, std::span<const float> vector) {
+void RowCell::AppendRow(RecordHandle row, std::span<const float> vector,
+                        std::span<const AttributeTag> tags) {
   const uint32_t index = GetRows().size();
+  for (size_t column = 0; column < tags.size(); ++column) {
+    GetTags(vector.size(), column)[index].store(tags[column], std::memory_order_relaxed);
+  }
   EncodeResidual(vector, index, GetData());
   rows_[index] = row;
   extent_.store({index + 1, row}, std::memory_order_release);
+}
+
+std::atomic<AttributeTag>* RowCell::GetTags(size_t dimension, size_t column_index) const {
+  float* tags = const_cast<float*>(GetData()) + CellLayout(dimension).end;
+  return reinterpret_cast<std::atomic<AttributeTag>*>(tags) + column_index * kCapacity;
 }
 
 size_t RowCell::ComputeLowerBounds(PairFunction function, std::span<const float> query,
@@ -87,10 +96,12 @@ size_t RowCell::ComputeLowerBounds(PairFunction function, std::span<const float>
 
 std::shared_ptr<RowCell> RowCellPool::CreateCell(std::span<const float> centroid, float radius) {
   const CellLayout layout(centroid.size());
+  const size_t byte_count =
+      sizeof(RowCell) + layout.end * sizeof(float) + attribute_count_ * RowCell::kCapacity;
   std::unique_lock lock(mutex_);
   if (free_cells_.empty()) {
-    free_cells_.push_back(arena_.GetRecord(arena_.AllocateRecord(
-        hwy::RoundUpTo(sizeof(RowCell) + layout.end * sizeof(float), kCacheLineBytes))));
+    free_cells_.push_back(
+        arena_.GetRecord(arena_.AllocateRecord(hwy::RoundUpTo(byte_count, kCacheLineBytes))));
   }
   auto* cell = new (free_cells_.back()) RowCell;
   free_cells_.pop_back();

@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "index/delta/attribute_tags.h"
 #include "index/kernels/dense_kernels.h"
 #include "util/record_arena.h"
 
@@ -27,7 +28,11 @@ class RowCell {
   }
   bool IsFull() const { return GetRows().size() == kCapacity; }
 
-  void AppendRow(RecordHandle row, std::span<const float> vector);
+  void AppendRow(RecordHandle row, std::span<const float> vector,
+                 std::span<const AttributeTag> tags);
+
+  // Parallel to GetRows().
+  std::atomic<AttributeTag>* GetTags(size_t dimension, size_t column_index) const;
 
   // Scores the rows up to `last_row`, and returns their count. About 99 in 100 scores are at most
   // `function` of the query and the row. Meanwhile loads `next_cell`, if not null, into the CPU
@@ -46,8 +51,8 @@ class RowCell {
 
   RowCell() = default;
 
-  // The scales, the codes and the squared norms of kCapacity residuals, and their origin, follow
-  // the object.
+  // The scales, the codes and the squared norms of kCapacity residuals, their origin and the tags
+  // follow the object.
   float* GetData() { return reinterpret_cast<float*>(this + 1); }
   const float* GetData() const { return reinterpret_cast<const float*>(this + 1); }
 
@@ -59,6 +64,8 @@ class RowCell {
 // Allocates cells in huge pages, since a query scans hundreds of them at random. Thread-safe.
 class RowCellPool : public std::enable_shared_from_this<RowCellPool> {
  public:
+  explicit RowCellPool(size_t attribute_count) : attribute_count_(attribute_count) {}
+
   // All `centroid` arguments have one dimension. `radius` is the expected distance of the rows.
   std::shared_ptr<RowCell> CreateCell(std::span<const float> centroid, float radius);
 
@@ -66,6 +73,7 @@ class RowCellPool : public std::enable_shared_from_this<RowCellPool> {
   size_t GetMemoryBytes() const;
 
  private:
+  const size_t attribute_count_;
   mutable std::mutex mutex_;
   RecordArena arena_;
   std::vector<void*> free_cells_;

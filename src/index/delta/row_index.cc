@@ -5,6 +5,9 @@
 #include <new>
 #include <utility>
 
+#include <absl/container/inlined_vector.h>
+
+#include "index/attributes/attribute_tuple.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
 
@@ -13,6 +16,8 @@ namespace {
 
 // A row is an outlier beyond this multiple of the radius of its nearest cell.
 constexpr float kMaxRadiusRatio = 2.5F;
+
+using RowTags = absl::InlinedVector<AttributeTag, kMaxAttributeColumnCount>;
 
 }  // namespace
 
@@ -30,16 +35,20 @@ void RowIndex::InsertRow(uint64_t id, std::span<const float> vector, std::string
   live_rows_[id] = handle;
   last_row_ = handle;
 
+  RowTags tags;
+  for (const pb::AttributeColumn& column : *columns_) {
+    tags.push_back(ComputeAttributeTag(column, ConsumeKey(tuple)));
+  }
   const CellMatch match = directory_.FindNearestCell(vector);
   if (match.cell != nullptr &&
       std::sqrt(match.squared_distance) <= kMaxRadiusRatio * match.radius) {
-    match.cell->AppendRow(handle, vector);
+    AppendToCell(handle, tags, *match.cell);
     directory_.RecordAppend(match);
     if (match.cell->IsFull()) SplitCell(*directory_.RemoveCell(match));
     return;
   }
   if (outliers_ == nullptr) outliers_ = cells_->CreateCell(vector, /*radius=*/0);
-  outliers_->AppendRow(handle, vector);
+  AppendToCell(handle, tags, *outliers_);
   if (outliers_->IsFull()) SplitCell(*std::exchange(outliers_, nullptr));
 }
 
@@ -49,12 +58,32 @@ void RowIndex::RemoveRow(uint64_t id, uint64_t revision) {
   }
 }
 
+void RowIndex::MarkUpdated(uint64_t id, size_t column_index) {
+  const auto row = live_rows_.find(id);
+  if (row == live_rows_.end()) return;
+  const RowCell& cell = *GetRow(row->second).cell;
+  const auto position =
+      std::ranges::lower_bound(cell.GetRows(), row->second) - cell.GetRows().begin();
+  cell.GetTags(dimension_, column_index)[position].store(kAnyValueTag, std::memory_order_relaxed);
+}
+
+void RowIndex::AppendToCell(RecordHandle handle, std::span<const AttributeTag> tags,
+                            RowCell& cell) const {
+  GetRow(handle).cell = &cell;
+  cell.AppendRow(handle, GetRow(handle).GetVector(), tags);
+}
+
 void RowIndex::SplitCell(const RowCell& cell) {
-  std::vector<RecordHandle> rows;
+  std::vector<std::pair<RecordHandle, RowTags>> rows;
   Matrix vectors(0, dimension_);
-  for (const RecordHandle handle : cell.GetRows()) {
+  for (size_t position = 0; position < RowCell::kCapacity; ++position) {
+    const RecordHandle handle = cell.GetRows()[position];
     if (GetRow(handle).end_revision != UINT64_MAX) continue;
-    rows.push_back(handle);
+    auto& [row, tags] = rows.emplace_back();
+    row = handle;
+    for (int column = 0; column < columns_->size(); ++column) {
+      tags.push_back(cell.GetTags(dimension_, column)[position]);
+    }
     vectors.AppendRow(GetRow(handle).GetVector());
   }
   const size_t part_count = rows.size() > RowCell::kCapacity * 3 / 4 ? 2 : 1;
@@ -64,7 +93,9 @@ void RowIndex::SplitCell(const RowCell& cell) {
     const Matrix member_vectors = GatherRows(vectors, members);
     AppendMeanCell(member_vectors, geometry);
     auto part = cells_->CreateCell(geometry.centroids.row(0), geometry.radii[0]);
-    for (const uint32_t member : members) part->AppendRow(rows[member], vectors.row(member));
+    for (const uint32_t member : members) {
+      AppendToCell(rows[member].first, rows[member].second, *part);
+    }
     directory_.AddCell(std::move(part), geometry, member_vectors);
   }
 }

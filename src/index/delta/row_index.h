@@ -36,14 +36,17 @@ struct RowSnapshot {
 // Not thread-safe. The `revision` arguments never decrease.
 class RowIndex {
  public:
-  RowIndex(PairFunction function, size_t dimension)
-      : dimension_(dimension), directory_(function, dimension) {}
+  // `columns` must outlive the index.
+  RowIndex(PairFunction function, size_t dimension,
+           const AttributeColumns& columns = pb::Codec::default_instance().attributes())
+      : dimension_(dimension), columns_(&columns), directory_(function, dimension) {}
 
   // `id` must be absent. See attribute_tuple.h for `tuple`.
   void InsertRow(uint64_t id, std::span<const float> vector, std::string_view tuple,
                  uint64_t revision);
-  // Ignores an absent id.
+  // Both ignore an absent id. After the second, a TagCondition on that column accepts the row.
   void RemoveRow(uint64_t id, uint64_t revision);
+  void MarkUpdated(uint64_t id, size_t column_index);
 
   RowSnapshot TakeSnapshot() { return {rows_, directory_.SharePages(), outliers_, last_row_}; }
 
@@ -54,13 +57,15 @@ class RowIndex {
   WrittenRow& GetRow(RecordHandle handle) const {
     return *reinterpret_cast<WrittenRow*>(rows_->GetRecord(handle));
   }
+  void AppendToCell(RecordHandle handle, std::span<const AttributeTag> tags, RowCell& cell) const;
   // Adds one or two cells with the live rows of `cell`.
   void SplitCell(const RowCell& cell);
 
   size_t dimension_;
+  const AttributeColumns* columns_;
   std::shared_ptr<RecordArena> rows_ = std::make_shared<RecordArena>();
   absl::flat_hash_map<uint64_t, RecordHandle> live_rows_;
-  std::shared_ptr<RowCellPool> cells_ = std::make_shared<RowCellPool>();
+  std::shared_ptr<RowCellPool> cells_ = std::make_shared<RowCellPool>(columns_->size());
   CellDirectory directory_;
   // The rows that are far from every cell, so that no centroid would lead a query to them. Every
   // query scans it.

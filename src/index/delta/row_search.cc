@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include "util/prefetch.h"
@@ -34,7 +35,9 @@ constexpr double kCellCountGrowth = 1.2;
 constexpr size_t kRankedCellRatio = 6;
 
 constexpr size_t kMaxCellsPerCall = 64;
-constexpr size_t kCandidateBatchSize = 256;
+constexpr size_t kCellsPerCandidateBatch = 32;
+constexpr size_t kCodePrefetchDistance = 2;
+constexpr size_t kTagPrefetchDistance = 6;
 constexpr size_t kRowPrefetchDistance = 8;
 constexpr size_t kMaxPrefetchedRowBytes = 8 * kCacheLineBytes;
 
@@ -138,10 +141,9 @@ void RowSearch::ScanNextCells() {
   }
   const size_t end = std::min(planned_cell_count_, scanned_cell_count_ + kMaxCellsPerCall);
   for (size_t& rank = scanned_cell_count_; rank < end; ++rank) {
-    const RowCell* next_cell = rank + 2 < ranked_cells_.size() ? ranked_cells_[rank + 2] : nullptr;
-    if (next_cell != nullptr) Prefetch(next_cell, kCacheLineBytes);
-    ScanCell(*ranked_cells_[rank], rank, next_cell);
-    if (candidates_.size() >= kCandidateBatchSize) ScoreCandidates();
+    ScanCell(rank);
+    // Not by the number of candidates, since tags may reflect later revisions.
+    if (rank < 2 || rank % kCellsPerCandidateBatch == 0) ScoreCandidates();
   }
   if (end < planned_cell_count_) return;
   ScoreCandidates();
@@ -151,13 +153,43 @@ void RowSearch::ScanNextCells() {
   planned_cell_count_ = std::min(cell_count_, std::max(grown_count, GetMinCellCount()));
 }
 
-void RowSearch::ScanCell(const RowCell& cell, uint32_t rank, const RowCell* next_cell) {
-  std::array<float, RowCell::kCapacity> scores;
+size_t RowSearch::ApplyTagConditions(const RowCell& cell, std::span<uint32_t> positions) const {
+  for (const TagCondition& condition : query_.tag_conditions) {
+    const auto* tags = cell.GetTags(query_.vector.size(), condition.column_index);
+    size_t count = 0;
+    for (const uint32_t position : positions) {
+      positions[count] = position;
+      count += condition.may_match[tags[position].load(std::memory_order_relaxed)];
+    }
+    positions = positions.first(count);
+  }
+  return positions.size();
+}
+
+void RowSearch::ScanCell(uint32_t rank) {
+  const auto find_later_cell = [&](size_t distance) {
+    return rank + distance < ranked_cells_.size() ? ranked_cells_[rank + distance] : nullptr;
+  };
+  if (const RowCell* later_cell = find_later_cell(kTagPrefetchDistance)) {
+    Prefetch(later_cell, kCacheLineBytes);
+    for (const TagCondition& condition : query_.tag_conditions) {
+      Prefetch(later_cell->GetTags(query_.vector.size(), condition.column_index),
+               RowCell::kCapacity);
+    }
+  }
+  const RowCell& cell = *ranked_cells_[rank];
   std::array<uint32_t, RowCell::kCapacity> indices;
-  const size_t row_count = cell.ComputeLowerBounds(function_, query_.vector, query_norm_, rounded_,
-                                                   snapshot_->last_row, next_cell, scores);
-  const size_t count = SelectInRange({scores.data(), row_count}, -kInfinity,
-                                     bound_ / distance_scale_, /*first_index=*/0, indices.data());
+  if (!query_.tag_conditions.empty()) {
+    std::iota(indices.begin(), indices.end(), 0);
+    if (ApplyTagConditions(cell, std::span(indices).first(cell.GetRows().size())) == 0) return;
+  }
+  std::array<float, RowCell::kCapacity> scores;
+  size_t count =
+      cell.ComputeLowerBounds(function_, query_.vector, query_norm_, rounded_, snapshot_->last_row,
+                              find_later_cell(kCodePrefetchDistance), scores);
+  count = SelectInRange({scores.data(), count}, -kInfinity, bound_ / distance_scale_,
+                        /*first_index=*/0, indices.data());
+  count = ApplyTagConditions(cell, std::span(indices).first(count));
   const RecordHandle* rows = cell.GetRows().data();
   for (const uint32_t index : std::span(indices).first(count)) {
     Prefetch(&rows[index], sizeof(RecordHandle));

@@ -26,6 +26,8 @@ struct RowQuery {
   double recall_target = 0;
   // Optional.
   std::function<bool(const WrittenRow&)> is_eligible;
+  // They reject no eligible row, and do not change the results.
+  std::vector<TagCondition> tag_conditions;
 };
 
 // Usage: Start, ScanNextCells until IsDone, AppendResults. The results depend
@@ -57,7 +59,9 @@ class RowSearch {
   void ScoreCentroids();
   // Appends the best `count` of the remaining cells to `ranked_cells_`.
   void RankCells(size_t count);
-  void ScanCell(const RowCell& cell, uint32_t rank, const RowCell* next_cell);
+  void ScanCell(uint32_t rank);
+  // Returns the number of `positions` that remain.
+  size_t ApplyTagConditions(const RowCell& cell, std::span<uint32_t> positions) const;
   void ScoreCandidates();
   // Lowers `bound_` as far as the results allow, and drops those beyond it.
   void TrimResults();

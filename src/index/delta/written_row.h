@@ -8,6 +8,8 @@
 
 namespace flashvec {
 
+class RowCell;
+
 // The header of a row in a RecordArena. The attribute tuple follows it, and then the vector.
 struct WrittenRow {
   static size_t GetVectorOffset(size_t tuple_size) {
@@ -26,6 +28,8 @@ struct WrittenRow {
   // The row exists from `revision` until just before `end_revision`.
   uint64_t revision = 0;
   std::atomic<uint64_t> end_revision = UINT64_MAX;
+  // Only for the writer: the present cell of a live row.
+  RowCell* cell = nullptr;
   uint32_t tuple_size = 0;
   uint32_t dimension = 0;
 };

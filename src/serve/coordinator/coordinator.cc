@@ -10,6 +10,7 @@
 #include "serve/coordinator/query_forwarder.h"
 #include "serve/coordinator/query_refusals.h"
 #include "serve/coordinator/request_validation.h"
+#include "serve/coordinator/written_rows.h"
 
 namespace flashvec {
 namespace {
@@ -49,13 +50,13 @@ QuerySpec CreateQuerySpec(const Query& query) {
           .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); },
           .is_shard_local = [version = query.pinned.version](
                                 uint32_t shard) { return version->shards[shard].local != nullptr; },
-          .filter = query.filter.get()};
+          .filter = query.filter.get(),
+          .writes = GetWriteEffects(query.pinned)};
 }
 
 void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {
   response.Clear();
-  response.set_version(pinned.data().version());
-  response.set_epoch(pinned.index->epoch);
+  pinned.DescribeAnswer(response);
   response.mutable_ids()->Resize(static_cast<int>(k), 0);
   response.mutable_distances()->Resize(static_cast<int>(k), 0);
 }
@@ -63,7 +64,8 @@ void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchRespon
 // A correction adds bits only for queries without a filter and with a k in the range.
 bool IsNearDeniedIds(const Query& query, const MergedResult& answer) {
   const v1::SearchRequest& request = query.request;
-  return answer.excluded_count > request.exclude_ids_size() + size_t{request.k()} &&
+  return query.pinned.index->denylist->size() > request.k() &&
+         answer.excluded_count > request.exclude_ids_size() + size_t{request.k()} &&
          query.filter == nullptr && request.k() >= query.pinned.data().manifest().promise().min_k();
 }
 
@@ -123,7 +125,7 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   const VersionData& version = query.pinned.data();
   CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
   CO_RETURN_IF_ERROR(version.distance_resolution().CheckQuery(query.request.query()));
-  CO_ASSIGN_OR_RETURN(query.filter, version.CompileFilter(query.request.filter()));
+  CO_ASSIGN_OR_RETURN(query.filter, query.pinned.CompileFilter(query.request.filter()));
   if (query.request.skip_search()) {
     WriteZeroResponse(query.pinned, query.request.k(), query.response);
     co_return absl::OkStatus();
@@ -161,7 +163,7 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
   const auto advance_plan = [&plan] { plan->Advance(); };
   while (plan->step() != QueryPlan::Step::kDone) {
     CO_RETURN_IF_ERROR(CheckRankingLimit(*plan, query));
-    if (query.filter != nullptr) {
+    if (query.filter != nullptr && !plan->tasks().empty()) {
       CO_RETURN_IF_ERROR(CheckFilterCost(
           *plan, searcher_.GetScanTimeEstimator(version.codec(), *plan->tasks().front()),
           context_.loop.GetTime(), query));
@@ -200,9 +202,8 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
   co_return CheckEstimatedRecall(*plan, query);
 }
 
-// A node is usually only milliseconds behind. The wait leaves the client time for another node.
 Task<absl::Status> Coordinator::WaitForVersion(Query& query) {
-  Duration max_wait = (query.deadline - query.arrival_time) / 4;
+  Duration max_wait = query.GetMaxCatchUpWait();
   if (query.is_forwarded) max_wait = std::min(max_wait, kMaxForwardedVersionWait);
   absl::Status status = PinVersion(query);
   while (absl::IsUnavailable(status) && context_.loop.GetTime() < query.arrival_time + max_wait &&
@@ -225,7 +226,7 @@ absl::Status Coordinator::PinVersion(Query& query) const {
   }
   ASSIGN_OR_RETURN(pinned.version,
                    pinned.index->SelectVersion(request.model_tag(), request.version()));
-  return absl::OkStatus();
+  return PinRevision(query);
 }
 
 }  // namespace flashvec

@@ -21,6 +21,21 @@ struct Query {
             .priority = priority};
   }
 
+  // A node is usually only milliseconds behind. The wait leaves the client time for another node.
+  Duration GetMaxCatchUpWait() const { return (deadline - arrival_time) / 4; }
+
+  // Has the vector and the filter.
+  pb::ShardRequest CreateShardRequest() const {
+    pb::ShardRequest result;
+    *result.mutable_query() = request.query();
+    if (filter == nullptr) return result;
+    *result.mutable_filter() = request.filter();
+    result.set_revision(filter->revision());
+    result.mutable_updated_shares()->Assign(filter->updated_shares().begin(),
+                                            filter->updated_shares().end());
+    return result;
+  }
+
   // Validation makes its vector canonical.
   v1::SearchRequest request;
   google::protobuf::RepeatedField<float> original_vector = request.query();

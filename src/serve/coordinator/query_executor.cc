@@ -8,6 +8,9 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_format.h>
 
+#include "serve/coordinator/written_rows.h"
+#include "serve/delta/version_delta.h"
+
 namespace flashvec {
 namespace {
 
@@ -80,6 +83,19 @@ bool QueryExecutor::IsTaskLocal(const ShardTask& task) {
 }
 
 Task<absl::Status> QueryExecutor::RunStep() {
+  return plan_.step() == QueryPlan::Step::kSearchWrittenRows ? SearchWrittenRows()
+                                                             : RunShardTasks();
+}
+
+Task<absl::Status> QueryExecutor::SearchWrittenRows() {
+  ticket_.ReleaseBytes();
+  std::vector<MemberIndex> members;
+  CO_RETURN_IF_ERROR(co_await FindWrittenRows(searcher_, query_, plan_.written_task(), members));
+  for (const MemberIndex member : members) AddInvolvedMember(member);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> QueryExecutor::RunShardTasks() {
   absl::InlinedVector<ShardTask*, 8> local_tasks;
   absl::InlinedVector<ShardTask*, 8> remote_tasks;
   size_t byte_count = 0;
@@ -106,7 +122,11 @@ Task<absl::Status> QueryExecutor::RunStep() {
       IsScanning() || remote_tasks.empty() ? Task<>() : ReleaseTicketAfterDelay();
   const absl::Status status = co_await AwaitAll(std::move(runs));
   for (const ShardTask* task : plan_.tasks()) {
-    if (IsScanning()) query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
+    if (!IsScanning()) break;
+    query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
+    // The merge looks them up one at a time.
+    if (query_.pinned.delta != nullptr)
+      query_.pinned.delta->id_states->PrefetchIds(task->result.ids);
   }
   co_return status;
 }
@@ -125,13 +145,11 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   const bool is_scan = IsScanning();
   pb::NodeMethod method = pb::NODE_METHOD_SCORE_GROUPS;
   if (is_scan) method = task.threshold ? pb::NODE_METHOD_SCAN_GROUPS : pb::NODE_METHOD_SCAN_LISTS;
-  pb::ShardRequest request;
+  pb::ShardRequest request = query_.CreateShardRequest();
   *request.mutable_block_ids() =
       method == pb::NODE_METHOD_SCAN_LISTS ? PackBlockIds(task.lists) : PackBlockIds(task.groups);
-  *request.mutable_query() = query_.request.query();
   request.set_limit(task.limit);
   request.set_estimates_errors(task.estimates_errors);
-  if (task.filter != nullptr) *request.mutable_filter() = query_.request.filter();
   if (task.threshold) {
     request.set_max_score(task.threshold->max_score);
     request.set_max_list_count(task.threshold->max_list_count);
@@ -140,7 +158,7 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   const CallResult result =
       co_await context_.peers.CallShard(scope, method, std::move(request), response);
   CO_RETURN_IF_ERROR(result.status);
-  if (!absl::c_contains(involved_members_, result.node)) involved_members_.push_back(result.node);
+  AddInvolvedMember(result.node);
   AddReadCost({response.drive_reads(), response.drive_bytes_read()});
   co_return ReadTaskOutput(response, is_scan, task);
 }
@@ -181,6 +199,10 @@ Task<absl::Status> QueryExecutor::ScanWithStallHedge(ShardTask& task) {
   co_return absl::OkStatus();
 }
 
+void QueryExecutor::AddInvolvedMember(MemberIndex member) {
+  if (!absl::c_contains(involved_members_, member)) involved_members_.push_back(member);
+}
+
 void QueryExecutor::AddReadCost(const ReadCost& cost) {
   v1::SearchCost& total = *query_.response.mutable_cost();
   total.set_drive_reads(total.drive_reads() + cost.read_count);
@@ -190,10 +212,7 @@ void QueryExecutor::AddReadCost(const ReadCost& cost) {
 void QueryExecutor::WriteResponse() {
   const MergedResult& answer = plan_.answer();
   v1::SearchResponse& response = query_.response;
-  response.set_version(query_.pinned.data().version());
-  response.set_epoch(query_.pinned.index->epoch);
-  response.set_denylist_revision(query_.pinned.index->denylist_revision);
-  response.set_has_signed_ids(query_.pinned.data().manifest().has_signed_ids());
+  query_.pinned.DescribeAnswer(response);
   response.mutable_ids()->Assign(answer.ids.begin(), answer.ids.end());
   response.mutable_distances()->Assign(answer.distances.begin(), answer.distances.end());
   response.set_is_below_target(plan_.IsBelowTarget());

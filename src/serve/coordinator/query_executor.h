@@ -27,12 +27,15 @@ class QueryExecutor {
  private:
   bool IsScanning() const { return plan_.step() == QueryPlan::Step::kScanLists; }
   bool IsTaskLocal(const ShardTask& task);
+  Task<absl::Status> SearchWrittenRows();
+  Task<absl::Status> RunShardTasks();
   Task<absl::Status> RunRemotely(ShardTask& task);
   Task<absl::Status> ScoreLocally(ShardTask& task);
   Task<absl::Status> RunLocalScans(std::span<ShardTask* const> tasks);
   Task<absl::Status> ScanLocally(ShardTask& task);
   Task<absl::Status> ScanWithStallHedge(ShardTask& task);
   Task<> ReleaseTicketAfterDelay();
+  void AddInvolvedMember(MemberIndex member);
   void AddReadCost(const ReadCost& cost);
 
   ShardSearcher& searcher_;

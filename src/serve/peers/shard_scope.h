@@ -4,18 +4,33 @@
 #include <memory>
 
 #include "dispatch/admission_queue.h"
+#include "flashvec/internal/peer.pb.h"
+#include "index/attributes/code_filter.h"
 #include "serve/state/serving_view.h"
 #include "serve/state/version_data.h"
 
 namespace flashvec {
 
+struct DeltaSnapshot;  // serve/delta/version_delta.h
+
 // A version that stays loaded, drive extents included, for as long as this exists.
 struct PinnedVersion {
   const VersionData& data() const { return *version->data; }
+  // The one that an answer names.
+  uint64_t GetRevision() const;
+  // Sets the fields that name what the answer came from.
+  void DescribeAnswer(v1::SearchResponse& response) const;
+
+  // Returns null for a filter without conditions, or the errors of CodeFilter::Compile. The result
+  // sees the attribute updates up to the revision of `request`, or else of `delta`.
+  absl::StatusOr<std::unique_ptr<const CodeFilter>> CompileFilter(
+      const v1::Filter& filter, const pb::ShardRequest* request = nullptr) const;
 
   std::shared_ptr<const ServingView> view;
   const IndexView* index = nullptr;
   const LoadedVersion* version = nullptr;
+  // Null if the work does not depend on any write.
+  std::shared_ptr<const DeltaSnapshot> delta;
 };
 
 // Where, and by when, work on one shard is done.

@@ -9,6 +9,7 @@
 #include "serve/shard/computation_offloader.h"
 #include "serve/shard/list_loader.h"
 #include "serve/shard/scan_time_estimator.h"
+#include "serve/shard/written_row_searcher.h"
 #include "util/object_pool.h"
 
 namespace flashvec {
@@ -22,6 +23,7 @@ class ShardSearcher {
   ThreadContext& context() { return context_; }
   ListLoader& lists() { return lists_; }
   ComputationOffloader& offloader() { return offloader_; }
+  WrittenRowSearcher& written_rows() { return written_rows_; }
   // For filtered scans.
   ScanTimeEstimator& GetScanTimeEstimator(const Codec& codec, const ShardTask& task) {
     return scan_time_estimators_[{codec.list_bytes(), codec.list_capacity(),
@@ -43,6 +45,7 @@ class ShardSearcher {
   GroupCache* const group_cache_ = context_.options.group_cache;
   ListLoader lists_{context_};
   ComputationOffloader offloader_{context_.loop, context_.admission};
+  WrittenRowSearcher written_rows_{context_.loop, offloader_};
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
   // By the bytes and the entries of a list, which successive versions of an index usually share,
   // and by ShardTask::estimates_errors.

@@ -1,9 +1,12 @@
 #include "serve/shard/shard_service.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
 #include <absl/strings/str_format.h>
+
+#include "serve/delta/delta_follower.h"
 
 namespace flashvec {
 namespace {
@@ -13,10 +16,58 @@ using ResponseTask = Task<absl::StatusOr<pb::ShardResponse>>;
 // Half of the transport's message limit.
 constexpr size_t kMaxFetchBytes = size_t{8} << 20;
 
+constexpr Duration kRevisionPollInterval = std::chrono::microseconds(250);
+constexpr Duration kMaxRevisionWait = std::chrono::seconds(1);
+
 absl::Status CheckNoBlockIsMissing(const ShardScope& scope, size_t missing_count) {
   if (missing_count == 0) return absl::OkStatus();
   return absl::DataLossError(
       absl::StrFormat("%d blocks of shard %d are missing or damaged", missing_count, scope.shard));
+}
+
+// Returns the snapshot of the thread's present view, or null if that lacks the version. A replica
+// is usually only milliseconds behind. The wait leaves the coordinator time for another.
+Task<absl::StatusOr<std::shared_ptr<const DeltaSnapshot>>> WaitForRevision(
+    ThreadContext& context, const pb::ShardRequest& request) {
+  const TimePoint end_time =
+      context.loop.GetTime() +
+      std::min<Duration>(std::chrono::microseconds(request.timeout_us()) / 2, kMaxRevisionWait);
+  while (true) {
+    // The view gets its delta just before the first write.
+    const IndexView* index = context.peers.view()->FindIndex(request.index()).value_or(nullptr);
+    const LoadedVersion* version =
+        index != nullptr ? index->FindVersion(request.version()) : nullptr;
+    if (version == nullptr) co_return nullptr;
+    if (version->delta != nullptr) {
+      std::shared_ptr<const DeltaSnapshot> snapshot = version->delta->delta().GetSnapshot();
+      if (snapshot->revision >= request.revision()) co_return snapshot;
+    }
+    if (context.loop.GetTime() >= end_time ||
+        (version->delta != nullptr && !version->delta->subscription().CheckFreshness().ok())) {
+      co_return absl::UnavailableError(
+          absl::StrFormat("the node has not yet applied revision %d of index \"%s\"",
+                          request.revision(), request.index()));
+    }
+    co_await context.loop.SleepFor(kRevisionPollInterval);
+  }
+}
+
+ResponseTask SearchWrittenRows(ShardSearcher& searcher, ShardScope scope,
+                               const pb::ShardRequest& request, const CodeFilter* filter) {
+  if (scope.pinned.delta == nullptr) {
+    co_return absl::InvalidArgumentError("revision is 0; a search of written rows needs one");
+  }
+  CO_ASSIGN_OR_RETURN(const RowSnapshot rows, scope.pinned.version->delta->delta().FindShardRows(
+                                                  scope.shard, request.revision()));
+  std::vector<Neighbor> results;
+  CO_RETURN_IF_ERROR(
+      co_await searcher.written_rows().SearchRows(scope, rows, request, filter, results));
+  pb::ShardResponse response;
+  for (const auto& [distance, id] : results) {
+    response.add_ids(id);
+    response.add_distances(distance);
+  }
+  co_return response;
 }
 
 ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod method,
@@ -27,7 +78,10 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
         "query has dimension %d and limit is %d; expected dimension %d and a positive limit",
         request.query_size(), request.limit(), codec.dimension()));
   }
-  CO_ASSIGN_OR_RETURN(const auto filter, scope.data().CompileFilter(request.filter()));
+  CO_ASSIGN_OR_RETURN(const auto filter, scope.pinned.CompileFilter(request.filter(), &request));
+  if (method == pb::NODE_METHOD_SEARCH_WRITTEN_ROWS) {
+    co_return co_await SearchWrittenRows(searcher, scope, request, filter.get());
+  }
   ShardTask task{.estimates_errors = request.estimates_errors(),
                  .limit = request.limit(),
                  .filter = filter.get()};
@@ -114,13 +168,18 @@ ResponseTask CopyLists(ShardSearcher& searcher, ShardScope scope, std::vector<Li
 
 ResponseTask AnswerShardRequest(ShardSearcher& searcher, pb::NodeMethod method,
                                 pb::ShardRequest request) {
-  PinnedVersion pinned{.view = searcher.context().peers.view()};
+  const TimePoint deadline = Clock::now() + std::chrono::microseconds(request.timeout_us());
+  PinnedVersion pinned;
+  if (request.revision() > 0) {
+    CO_ASSIGN_OR_RETURN(pinned.delta, co_await WaitForRevision(searcher.context(), request));
+  }
+  pinned.view = searcher.context().peers.view();
   pinned.index = pinned.view->FindIndex(request.index()).value_or(nullptr);
   if (pinned.index != nullptr) pinned.version = pinned.index->FindVersion(request.version());
   const ShardScope scope{
       .pinned = pinned,
       .shard = request.shard(),
-      .deadline = Clock::now() + std::chrono::microseconds(request.timeout_us()),
+      .deadline = deadline,
       .priority = request.is_batch() ? Priority::kBatch : Priority::kInteractive};
   if (pinned.version == nullptr || pinned.data().list_set_id() != request.list_set_id() ||
       scope.shard >= pinned.version->shards.size() || scope.route().local == nullptr) {

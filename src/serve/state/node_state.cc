@@ -17,6 +17,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/replication/process_location.h"
+#include "serve/state/delta_assignment.h"
 #include "serve/state/drive_monitor.h"
 #include "serve/state/idle_priority.h"
 #include "serve/state/node_catalog.h"
@@ -67,6 +68,8 @@ class CatalogNodeState final : public NodeState {
         directory_lock_(LockDirectory(options_.state_directory)),
         identity_(CreateIdentity(options_, directory_lock_)),
         drives_(drives),
+        delta_loader_(options_.log_follower, options_.write_memory_bytes,
+                      [this] { change_signal_.Notify(); }),
         view_(std::make_shared<const ServingView>(
             ServingView{.members = {{.id = options_.node_id}}})),
         usable_capacities_(drives.MeasureUsableCapacities()),
@@ -117,6 +120,9 @@ class CatalogNodeState final : public NodeState {
   }
 
   void AddDriveStats(v1::NodeStats& stats) const override {
+    AddDeltaStats(*GetView(), stats);
+    stats.set_write_memory_bytes(delta_loader_.GetMemoryBytes());
+    stats.set_write_memory_budget_bytes(options_.write_memory_bytes);
     const std::vector<DriveAllocation> allocations = shard_loader_.GetDriveAllocations();
     auto& event_counts = *stats.mutable_event_counts();
     for (const DriveStatistics& source : drives_.GetStatistics()) {
@@ -255,6 +261,7 @@ class CatalogNodeState final : public NodeState {
     state.versions = version_loader_.AssignObjects(ListRequiredManifests(catalog_));
     state.assignments = ListAssignedShards(catalog_, options_.node_id, state.versions);
     state.shards = shard_loader_.AssignShards(state.assignments);
+    AttachDeltas(delta_loader_, catalog_, *GetView(), state);
     return state;
   }
 
@@ -299,6 +306,8 @@ class CatalogNodeState final : public NodeState {
   DriveArray& drives_;
   WakeSignal change_signal_;
   absl::Notification withdrawal_registered_;
+  // Outlives the views, which hold its followers.
+  DeltaLoader delta_loader_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServingView> view_;

@@ -38,11 +38,4 @@ VersionData::VersionData(pb::VersionManifest manifest, Codec codec, Router route
   }
 }
 
-absl::StatusOr<std::unique_ptr<const CodeFilter>> VersionData::CompileFilter(
-    const v1::Filter& filter) const {
-  if (filter.conditions().empty()) return nullptr;
-  ASSIGN_OR_RETURN(CodeFilter compiled, CodeFilter::Compile(codec_.ToProto().attributes(), filter));
-  return std::make_unique<const CodeFilter>(std::move(compiled));
-}
-
 }  // namespace flashvec

@@ -10,7 +10,6 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
-#include "index/attributes/code_filter.h"
 #include "index/encoding/codec.h"
 #include "index/encoding/distance_resolution.h"
 #include "index/query/probe_model.h"
@@ -48,9 +47,6 @@ class VersionData {
     routing.shard_map = &shard_map_;
     return routing;
   }
-
-  // Returns null for a filter without conditions, or the errors of CodeFilter::Compile.
-  absl::StatusOr<std::unique_ptr<const CodeFilter>> CompileFilter(const v1::Filter& filter) const;
 
   // The catalog's ids of the shards, indexed by shard number.
   std::span<const uint64_t> shard_ids() const { return shard_ids_; }

@@ -1,0 +1,120 @@
+#include "serve/coordinator/written_rows.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+
+#include "serve/delta/delta_follower.h"
+
+namespace flashvec {
+namespace {
+
+// One denied row among this many does not noticeably lower the recall of the others.
+constexpr size_t kRowsPerToleratedDenial = 20;
+
+Task<absl::Status> SearchRemotely(PeerClient& peers, ShardScope scope,
+                                  const pb::ShardRequest& request, std::vector<Neighbor>& rows,
+                                  std::vector<MemberIndex>& members) {
+  pb::ShardResponse response;
+  const CallResult result =
+      co_await peers.CallShard(scope, pb::NODE_METHOD_SEARCH_WRITTEN_ROWS, request, response);
+  CO_RETURN_IF_ERROR(result.status);
+  if (response.distances_size() != response.ids_size()) {
+    co_return absl::InternalError(absl::StrFormat("shard %d returned %d ids and %d distances",
+                                                  scope.shard, response.ids_size(),
+                                                  response.distances_size()));
+  }
+  members.push_back(result.node);
+  for (int i = 0; i < response.ids_size(); ++i) {
+    rows.push_back({response.distances(i), response.ids(i)});
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> SearchAllShards(ShardSearcher& searcher, const Query& query,
+                                   const pb::ShardRequest& request, std::vector<Neighbor>& rows,
+                                   std::vector<MemberIndex>& members) {
+  const DeltaSnapshot& delta = *query.pinned.delta;
+  std::vector<Task<absl::Status>> searches;
+  // The requests leave before the local work starts.
+  for (uint32_t shard = 0; shard < query.pinned.version->shards.size(); ++shard) {
+    if (!delta.has_sharded_rows || delta.shard_rows.contains(shard)) continue;
+    searches.push_back(
+        SearchRemotely(searcher.context().peers, query.CreateScope(shard), request, rows, members));
+  }
+  const auto search_locally = [&](const RowSnapshot& snapshot) {
+    if (snapshot.last_row == 0) return;
+    searches.push_back(searcher.written_rows().SearchRows(query.CreateScope(0), snapshot, request,
+                                                          query.filter.get(), rows));
+  };
+  search_locally(delta.common_rows);
+  for (const auto& [shard, snapshot] : delta.shard_rows) search_locally(snapshot);
+  return AwaitAll(std::move(searches));
+}
+
+}  // namespace
+
+absl::Status PinRevision(Query& query) {
+  PinnedVersion& pinned = query.pinned;
+  if (pinned.version->delta != nullptr) {
+    ASSIGN_OR_RETURN(pinned.delta, pinned.version->delta->PinSnapshot(query.request.min_revision(),
+                                                                      query.GetMaxCatchUpWait()));
+  }
+  if (pinned.GetRevision() >= query.request.min_revision()) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrFormat("the node is at revision %d of index \"%s\", below min_revision %d",
+                      pinned.GetRevision(), pinned.index->name, query.request.min_revision()));
+}
+
+WriteEffects GetWriteEffects(const PinnedVersion& pinned) {
+  const DeltaSnapshot* delta = pinned.delta.get();
+  if (delta == nullptr) return {};
+  return {.hidden_count = delta->hidden_count,
+          .is_hidden = [delta](uint64_t id) { return delta->IsHidden(id); },
+          .written_count = delta->written_count};
+}
+
+// Another node may have another denylist, so the denied rows are removed here. If they are many,
+// the search is repeated without them.
+Task<absl::Status> FindWrittenRows(ShardSearcher& searcher, const Query& query,
+                                   WrittenRowTask& task, std::vector<MemberIndex>& members) {
+  const Denylist& denylist = *query.pinned.index->denylist;
+  const size_t k = query.request.k();
+  pb::ShardRequest request = query.CreateShardRequest();
+  request.set_revision(query.pinned.delta->revision);
+  const std::span<const float> center = query.pinned.data().codec().ToProto().center();
+  const float offset =
+      task.distance_origin.empty() ? ComputeDistance(kInnerProduct, center, request.query()) : 0;
+  request.set_max_distance(task.max_distance - offset);
+  std::vector<uint64_t> exclude_ids =
+      query.pinned.delta->SelectHiddenIds(query.request.exclude_ids());
+  std::vector<Neighbor>& rows = task.rows;
+  for (size_t limit = k + std::min(denylist.size(), k / kRowsPerToleratedDenial);;
+       limit = std::min(2 * limit, size_t{2} * kMaxK)) {
+    std::ranges::sort(exclude_ids);
+    request.mutable_exclude_ids()->Assign(exclude_ids.begin(), exclude_ids.end());
+    request.set_limit(limit);
+    rows.clear();
+    CO_RETURN_IF_ERROR(co_await SearchAllShards(searcher, query, request, rows, members));
+    for (Neighbor& row : rows) row.distance += offset;
+    std::ranges::sort(rows);
+    const bool is_truncated = rows.size() >= limit;
+    if (is_truncated) rows.resize(limit);
+    const size_t denied_count = std::erase_if(rows, [&](const Neighbor& row) {
+      if (!denylist.Contains(row.id)) return false;
+      exclude_ids.push_back(row.id);
+      return true;
+    });
+    if ((rows.size() >= k || !is_truncated) &&
+        denied_count <= 1 + rows.size() / kRowsPerToleratedDenial) {
+      rows.resize(std::min(rows.size(), k));
+      co_return absl::OkStatus();
+    }
+    if (searcher.context().loop.GetTime() >= query.deadline) {
+      co_return absl::DeadlineExceededError("the deadline passed behind denied written rows");
+    }
+  }
+}
+
+}  // namespace flashvec

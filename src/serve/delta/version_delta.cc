@@ -1,0 +1,187 @@
+#include "serve/delta/version_delta.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/log/check.h>
+#include <absl/strings/str_format.h>
+
+#include "index/attributes/attribute_tuple.h"
+
+namespace flashvec {
+namespace {
+
+// Removes the entries whose successor is from `time` or earlier, and frees them without the lock.
+template <typename Entry>
+void RemoveReplacedEntries(TimePoint time, std::mutex& mutex, std::deque<Entry>& entries) {
+  for (Entry removed;; removed = {}) {
+    const std::lock_guard lock(mutex);
+    if (entries.size() < 2 || entries[1].time > time) return;
+    removed = std::move(entries.front());
+    entries.pop_front();
+  }
+}
+
+}  // namespace
+
+std::vector<uint64_t> DeltaSnapshot::SelectHiddenIds(std::span<const uint64_t> ids) const {
+  std::vector<uint32_t> states(ids.size());
+  id_states->FindValues(ids, states);
+  std::vector<uint64_t> hidden_ids;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    if (IsHiddenState(states[i])) hidden_ids.push_back(ids[i]);
+  }
+  return hidden_ids;
+}
+
+VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_count,
+                           std::span<const uint32_t> local_shards)
+    : codec_(std::move(codec)),
+      shard_count_(shard_count),
+      state_{.revision = base_revision},
+      common_row_room_(shard_count > 1 ? kCommonRowCount : 0),
+      updates_(codec_.ToProto().attributes_size()),
+      common_rows_(GetPairFunction(codec_.metric()), codec_.dimension(),
+                   codec_.ToProto().attributes()) {
+  for (const uint32_t number : local_shards) {
+    Shard shard{.rows = {GetPairFunction(codec_.metric()), codec_.dimension(),
+                         codec_.ToProto().attributes()}};
+    shard.history.push_back({.rows = shard.rows.TakeSnapshot()});
+    shards_.emplace(number, std::move(shard));
+  }
+  Publish();
+}
+
+void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
+  state_.revision = write.revision;
+  if (write.kind == pb::WRITE_KIND_UPSERT) {
+    ApplyUpsert(write, now);
+  } else if (write.kind == pb::WRITE_KIND_UPDATE) {
+    ApplyUpdate(write);
+  } else {
+    for (const uint64_t id : write.ids) HideId(id, /*gets_new_row=*/false);
+  }
+}
+
+void VersionDelta::ApplyUpdate(const ProjectedWrite& write) {
+  for (const uint32_t column : write.columns) {
+    if (updates_[column] != nullptr) continue;
+    updates_[column] =
+        std::make_unique<ColumnUpdateWriter>(codec_.ToProto().attributes(static_cast<int>(column)));
+  }
+  for (std::string_view tuples = write.tuples; const uint64_t id : write.ids) {
+    const uint32_t state = id_states_.table().FindValue(id);
+    for (const uint32_t column : write.columns) {
+      updates_[column]->SetKey(id, ConsumeKey(tuples), write.revision, /*is_hidden=*/state != 0);
+      if (state % 2 == 0) continue;
+      common_rows_.MarkUpdated(id, column);
+      if (Shard* shard = FindLocalShard(id)) shard->rows.MarkUpdated(id, column);
+    }
+  }
+}
+
+void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint now) {
+  state_.has_signed_ids |= write.has_signed_ids;
+  const std::span<const float> origin = codec_.ToProto().center();
+  std::span<float> vectors = write.vectors;
+  absl::flat_hash_set<Shard*> changed_shards;
+  for (std::string_view tuples = write.tuples; const uint64_t id : write.ids) {
+    std::string_view tuple = tuples;
+    for (size_t i = 0; i < write.columns.size(); ++i) ConsumeKey(tuples);
+    tuple.remove_suffix(tuples.size());
+    const std::span<float> vector = vectors.first(codec_.dimension());
+    vectors = vectors.subspan(vector.size());
+
+    HideId(id, /*gets_new_row=*/true);
+    RowIndex* rows = &common_rows_;
+    if (common_row_room_ > 0) {
+      --common_row_room_;
+    } else {
+      state_.has_sharded_rows = true;
+      Shard* shard = FindLocalShard(id);
+      if (shard == nullptr) continue;
+      changed_shards.insert(shard);
+      rows = &shard->rows;
+    }
+    CHECK_OK(CanonicalizeVector(codec_.metric(), vector));
+    for (size_t i = 0; i < origin.size(); ++i) vector[i] -= origin[i];
+    rows->InsertRow(id, vector, tuple, write.revision);
+  }
+  for (Shard* shard : changed_shards) {
+    PastRows past{write.revision, now, shard->rows.TakeSnapshot()};
+    const std::lock_guard lock(mutex_);
+    shard->history.push_back(std::move(past));
+  }
+}
+
+void VersionDelta::HideId(uint64_t id, bool gets_new_row) {
+  uint32_t state = id_states_.table().FindValue(id);
+  if (state == 0) state = 2 * ++state_.hidden_count;
+  if (state % 2 != 0) {
+    --state;
+    --state_.written_count;
+    common_rows_.RemoveRow(id, state_.revision);
+    if (Shard* shard = FindLocalShard(id)) shard->rows.RemoveRow(id, state_.revision);
+  }
+  if (gets_new_row) {
+    ++state;
+    ++state_.written_count;
+  }
+  id_states_.SetValue(id, state);
+}
+
+VersionDelta::Shard* VersionDelta::FindLocalShard(uint64_t id) {
+  const auto shard = shards_.find(MixBits(id) % shard_count_);
+  return shard != shards_.end() ? &shard->second : nullptr;
+}
+
+void VersionDelta::Publish(TimePoint time) {
+  auto snapshot = std::make_shared<DeltaSnapshot>(state_);
+  snapshot->id_states = id_states_.ShareTable();
+  snapshot->common_rows = common_rows_.TakeSnapshot();
+  snapshot->memory_bytes = id_states_.GetMemoryBytes() + common_rows_.GetMemoryBytes();
+  for (const auto& writer : updates_) {
+    snapshot->updates.push_back(writer != nullptr ? writer->TakeSnapshot() : ColumnUpdates());
+    if (writer != nullptr) snapshot->memory_bytes += writer->GetMemoryBytes();
+  }
+  for (auto& [number, shard] : shards_) {
+    snapshot->shard_rows[number] = shard.rows.TakeSnapshot();
+    snapshot->memory_bytes += shard.rows.GetMemoryBytes();
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    publications_.push_back({time, std::move(snapshot)});
+    for (Publication& earlier : publications_) earlier.time = std::min(earlier.time, time);
+  }
+  if (time == TimePoint::min()) RemoveReplacedEntries(time, mutex_, publications_);
+}
+
+std::shared_ptr<const DeltaSnapshot> VersionDelta::GetSnapshot(TimePoint time,
+                                                               uint64_t min_revision) const {
+  const std::lock_guard lock(mutex_);
+  auto next = std::ranges::upper_bound(publications_.begin() + 1, publications_.end(), time, {},
+                                       &Publication::time);
+  while (next != publications_.end() && next[-1].snapshot->revision < min_revision) ++next;
+  return next[-1].snapshot;
+}
+
+absl::StatusOr<RowSnapshot> VersionDelta::FindShardRows(uint32_t shard, uint64_t revision) const {
+  if (const auto entry = shards_.find(shard); entry != shards_.end()) {
+    const std::lock_guard lock(mutex_);
+    const std::deque<PastRows>& history = entry->second.history;
+    const auto next = std::ranges::upper_bound(history, revision, {}, &PastRows::first_revision);
+    if (next != history.begin()) return std::prev(next)->rows;
+  }
+  return absl::UnavailableError(absl::StrFormat(
+      "the node does not hold the written rows of shard %d at revision %d", shard, revision));
+}
+
+void VersionDelta::ExpireRevisions(TimePoint now) {
+  RemoveReplacedEntries(now - kSnapshotRetention, mutex_, publications_);
+  for (auto& [number, shard] : shards_) {
+    RemoveReplacedEntries(now - kShardRowRetention, mutex_, shard.history);
+  }
+}
+
+}  // namespace flashvec

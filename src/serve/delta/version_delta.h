@@ -1,0 +1,122 @@
+// The *delta* of a version: the writes after its base revision, in a node's RAM.
+//
+// Every node has all hidden ids and all attribute updates. A written row belongs to one shard,
+// chosen by its id, and only the replicas of that shard have its vector. The first rows of a
+// version with several shards are *common* instead: every node has them, so that a few writes do
+// not make each query ask all shards.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "index/attributes/column_updates.h"
+#include "index/delta/row_index.h"
+#include "index/encoding/codec.h"
+#include "util/clock.h"
+#include "writelog/write_record.h"
+
+namespace flashvec {
+
+// A delta at one revision. Thread-safe, and takes no lock.
+struct DeltaSnapshot {
+  // Whether an upsert or a delete has named `id`, which makes its entries in the lists obsolete.
+  bool IsHidden(uint64_t id) const { return IsHiddenState(id_states->FindValue(id)); }
+  // Returns those of `ids` that are.
+  std::vector<uint64_t> SelectHiddenIds(std::span<const uint64_t> ids) const;
+  bool IsHiddenState(uint32_t state) const { return state != 0 && state / 2 <= hidden_count; }
+
+  uint64_t revision = 0;
+  bool has_signed_ids = false;
+  // For the n-th hidden id, 2 * n, plus 1 while the writer has a row with that id.
+  std::shared_ptr<const ConcurrentIdMap::Table> id_states;
+  uint64_t hidden_count = 0;
+  // The live written rows of all shards.
+  uint64_t written_count = 0;
+  // By attribute.
+  std::vector<ColumnUpdates> updates;
+
+  // All vectors are relative to pb.Codec.center, if that is set.
+  RowSnapshot common_rows;
+  bool has_sharded_rows = false;
+  // By shard of this node.
+  std::map<uint32_t, RowSnapshot> shard_rows;
+  size_t memory_bytes = 0;
+};
+
+// One thread at a time may call ApplyWrite and Publish. The other methods are thread-safe.
+class VersionDelta {
+ public:
+  static constexpr uint64_t kCommonRowCount = 16'384;
+  // How long GetSnapshot and FindShardRows provide what a later write has replaced.
+  static constexpr Duration kSnapshotRetention = std::chrono::milliseconds(200);
+  static constexpr Duration kShardRowRetention = std::chrono::seconds(5);
+
+  // `local_shards` are below `shard_count`.
+  VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_count,
+               std::span<const uint32_t> local_shards);
+
+  // Revisions ascend. Readers see the write after the next Publish.
+  void ApplyWrite(ProjectedWrite write, TimePoint now);
+  // The default `time` withdraws all earlier snapshots.
+  void Publish(TimePoint time = TimePoint::min());
+
+  // Returns the snapshot that was the latest at `time`, or the first later one that reaches
+  // `min_revision`, or else the latest.
+  std::shared_ptr<const DeltaSnapshot> GetSnapshot(TimePoint time = TimePoint::max(),
+                                                   uint64_t min_revision = 0) const;
+
+  // For the query of another node. `revision` is at most that of GetSnapshot. Returns UNAVAILABLE
+  // if `shard` is not local or `revision` has expired.
+  absl::StatusOr<RowSnapshot> FindShardRows(uint32_t shard, uint64_t revision) const;
+  // Frees the snapshots and the revisions whose retention has ended.
+  void ExpireRevisions(TimePoint now);
+
+ private:
+  struct Publication {
+    TimePoint time;
+    std::shared_ptr<const DeltaSnapshot> snapshot;
+  };
+  struct PastRows {
+    uint64_t first_revision = 0;
+    TimePoint time;
+    RowSnapshot rows;
+  };
+  struct Shard {
+    RowIndex rows;
+    // Ascending, and never empty. Guarded by `mutex_`.
+    std::deque<PastRows> history;
+  };
+
+  void ApplyUpdate(const ProjectedWrite& write);
+  void ApplyUpsert(ProjectedWrite& write, TimePoint now);
+  // Removes the row of `id`, whether it is in the lists or written.
+  void HideId(uint64_t id, bool gets_new_row);
+  Shard* FindLocalShard(uint64_t id);
+
+  const Codec codec_;
+  const uint32_t shard_count_;
+  // Only its scalars are current.
+  DeltaSnapshot state_;
+  uint64_t common_row_room_;
+  ConcurrentIdMap id_states_;
+  std::vector<std::unique_ptr<ColumnUpdateWriter>> updates_;
+  RowIndex common_rows_;
+  std::map<uint32_t, Shard> shards_;
+
+  // Held only to copy pointers.
+  mutable std::mutex mutex_;
+  // Ascending, and never empty.
+  std::deque<Publication> publications_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,46 @@
+#include "serve/peers/shard_scope.h"
+
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+
+#include "serve/delta/version_delta.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+uint64_t PinnedVersion::GetRevision() const {
+  return delta != nullptr && delta->revision > 0 ? delta->revision : index->min_revision;
+}
+
+void PinnedVersion::DescribeAnswer(v1::SearchResponse& response) const {
+  response.set_version(data().version());
+  response.set_epoch(index->epoch);
+  response.set_denylist_revision(index->denylist_revision);
+  response.set_revision(GetRevision());
+  response.set_has_signed_ids(data().manifest().has_signed_ids() ||
+                              (delta != nullptr && delta->has_signed_ids));
+}
+
+absl::StatusOr<std::unique_ptr<const CodeFilter>> PinnedVersion::CompileFilter(
+    const v1::Filter& filter, const pb::ShardRequest* request) const {
+  if (filter.conditions().empty()) return nullptr;
+  const AttributeColumns& columns = data().codec().ToProto().attributes();
+  ASSIGN_OR_RETURN(CodeFilter result, CodeFilter::Compile(columns, filter));
+  if (delta != nullptr && request == nullptr) {
+    result.ApplyUpdates(
+        columns, delta->updates, delta->revision,
+        result.EstimateUpdatedShares(columns, delta->updates, data().manifest().vector_count()));
+  } else if (delta != nullptr) {
+    if (std::cmp_not_equal(request->updated_shares_size(), result.columns().size())) {
+      return absl::InvalidArgumentError(absl::StrFormat("updated_shares has %d values; expected %d",
+                                                        request->updated_shares_size(),
+                                                        result.columns().size()));
+    }
+    result.ApplyUpdates(columns, delta->updates, request->revision(), request->updated_shares());
+  }
+  return std::make_unique<const CodeFilter>(std::move(result));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "flashvec/internal/peer.pb.h"
+#include "index/delta/row_search.h"
+#include "serve/peers/shard_scope.h"
+#include "serve/shard/computation_offloader.h"
+#include "util/object_pool.h"
+
+namespace flashvec {
+
+// Searches the written rows that this node holds, for its own queries and for other nodes'. Not
+// thread-safe.
+class WrittenRowSearcher {
+ public:
+  WrittenRowSearcher(EventLoop& loop, ComputationOffloader& offloader)
+      : loop_(loop), offloader_(offloader) {}
+
+  // Appends the results of `request`, which is one of NODE_METHOD_SEARCH_WRITTEN_ROWS, in any
+  // order. `filter` is null or the request's.
+  Task<absl::Status> SearchRows(ShardScope scope, const RowSnapshot& rows,
+                                const pb::ShardRequest& request, const CodeFilter* filter,
+                                std::vector<Neighbor>& results);
+
+ private:
+  EventLoop& loop_;
+  ComputationOffloader& offloader_;
+  ObjectPool<RowSearch> searches_{/*max_idle_count=*/4};
+};
+
+}  // namespace flashvec

@@ -1,0 +1,79 @@
+#include "serve/state/delta_assignment.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace flashvec {
+namespace {
+
+// Those that are assigned to the node, or still loaded for their grace period.
+std::vector<uint32_t> ListLocalShards(const VersionData& version, const LoadedState& state) {
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < version.shard_ids().size(); ++shard) {
+    const auto status = state.shards.find(version.shard_ids()[shard]);
+    if (state.assignments.contains(version.shard_ids()[shard]) ||
+        (status != state.shards.end() && status->second.local_shard != nullptr)) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
+}
+
+// No write is acknowledged while any node's lease covers a view without `has_writes`.
+LeaseTime FindLastTimeWithoutWrites(const ServingView& view, const std::string& index_name) {
+  const auto index = view.indexes.find(index_name);
+  if (index == view.indexes.end() || index->second.has_writes) return LeaseTime::min();
+  return std::min(GetLeaseTime(), view.lease->expiry.load());
+}
+
+}  // namespace
+
+void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView& previous,
+                  LoadedState& state) {
+  std::vector<uint64_t> checksums;
+  std::vector<DeltaAssignment> assignments;
+  for (const auto& [checksum, entry] : state.versions) {
+    if (entry.value == nullptr) continue;
+    const VersionData& version = *entry.value;
+    const pb::IndexRecord* index = catalog.FindIndex(version.manifest().index());
+    if (index == nullptr || !index->has_writes()) continue;
+    checksums.push_back(checksum);
+    assignments.push_back({.manifest = &version.manifest(),
+                           .codec = &version.codec(),
+                           .first_shard_id = version.shard_ids().front(),
+                           .local_shards = ListLocalShards(version, state),
+                           .is_serving = IsCurrentVersion(*index, version.version()),
+                           .current_time = FindLastTimeWithoutWrites(previous, index->name())});
+  }
+  for (size_t i = 0; const auto& [follower, error] : loader.AssignDeltas(assignments)) {
+    const uint64_t checksum = checksums[i++];
+    auto& entry = state.versions.at(checksum);
+    if (follower == nullptr) {
+      entry.value = nullptr;
+      entry.retry = {.error = error, .failure_duration = Duration::max()};
+      continue;
+    }
+    state.deltas[checksum] = follower;
+    for (uint32_t shard = 0; const uint64_t shard_id : entry.value->shard_ids()) {
+      const bool has_rows = std::ranges::binary_search(follower->local_shards(), shard++);
+      if (const auto status = state.shards.find(shard_id);
+          !has_rows && status != state.shards.end()) {
+        status->second.local_shard = nullptr;
+        if (!error.ok()) status->second.retry = {.error = error};
+      }
+    }
+  }
+}
+
+void AddDeltaStats(const ServingView& view, v1::NodeStats& stats) {
+  for (const auto& [name, index] : view.indexes) {
+    for (const auto& [number, version] : index.versions) {
+      if (version.delta == nullptr) continue;
+      v1::VersionWriteStats& writes = *stats.add_version_writes() = version.delta->GetStats();
+      writes.set_index(name);
+      writes.set_version(number);
+    }
+  }
+}
+
+}  // namespace flashvec
