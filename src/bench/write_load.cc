@@ -18,6 +18,8 @@ namespace flashvec {
 namespace {
 
 constexpr auto kProbeInterval = std::chrono::milliseconds(5);
+// That of an interactive query, for which a node may pin an older revision than for a batch query.
+constexpr auto kProbeTimeout = std::chrono::milliseconds(250);
 // A node refuses queries before it is this far behind.
 constexpr auto kMaxVisibilityDelay = std::chrono::seconds(10);
 
@@ -61,6 +63,7 @@ class RevisionProber {
     const SearchQuery query{.index = load_.index,
                             .vector = load_.probe_vector,
                             .k = 1,
+                            .timeout = kProbeTimeout,
                             .model_tag = load_.model_tag,
                             .skip_search = true,
                             .allow_below_target = true};
