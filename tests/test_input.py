@@ -313,7 +313,11 @@ def test_unread_file_fails_a_build_or_search_unless_it_is_excluded(cluster, tmp_
         assert f"--exclude '{name}'" in error
 
     np.save(export / "log.npy", VECTORS + 0.01)
-    cluster.build("items", export, queries=export / "log.npy", exclude="[bsl]*", **OPTIONS)
+    options = {"exclude": ["*.xz", "*.json", "log.npy"], "queries": export / "log.npy"}
+    with cluster.connect_admin() as admin:
+        with pytest.raises(flashvec.InvalidArgumentError, match="--expected-rows is 7"):
+            admin.build("items", export, "l2", expected_rows=7, **options)
+        admin.build("items", export, "l2", expected_rows=ROW_COUNT, **options)
     assert [row["ids"][0] for row in cluster.search("items", export, 1, exclude="[bsl]*")] == IDS
 
 

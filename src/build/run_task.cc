@@ -7,6 +7,7 @@
 
 #include "build/audit/audit_tasks.h"
 #include "build/compaction/compaction_tasks.h"
+#include "build/compaction/stand_in_queries.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/stages/merge_writes.h"
 #include "build/stages/query_assignment.h"
@@ -57,6 +58,7 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_SHUFFLE, RunShuffleTask},
     {pb::TASK_PIN_COMPACTION, RunPinCompactionTask},
     {pb::TASK_WIDEN_CODEC, RunWidenCodecTask},
+    {pb::TASK_BOUND_STAND_INS, RunBoundStandInsTask},
     {pb::TASK_READ_ENTRIES, RunReadEntriesTask},
     {pb::TASK_JOIN_ENTRIES, RunJoinEntriesTask},
     {pb::TASK_SEARCH_LIVE_ROWS, RunSearchLiveRowsTask},

@@ -41,26 +41,6 @@ absl::Status CheckShareBelow(uint32_t k, std::span<const double> recalls, double
                                         count, recalls.size(), level, 100 * max_share));
 }
 
-struct MeanRecall {
-  double mean = 0;
-  double standard_error = 0;
-};
-
-MeanRecall ComputeWeightedRecall(std::span<const SearchOutcome> outcomes) {
-  SampleMoments weights;
-  SampleMoments weighted_recalls;
-  for (const SearchOutcome& outcome : outcomes) {
-    weights.AddValue(outcome.weight);
-    weighted_recalls.AddValue(double{outcome.weight} * outcome.recall);
-  }
-  const double mean = weighted_recalls.GetMean() / weights.GetMean();
-  SampleMoments deviations;
-  for (const SearchOutcome& outcome : outcomes) {
-    deviations.AddValue(outcome.weight * (outcome.recall - mean));
-  }
-  return {mean, deviations.GetStandardError() / weights.GetMean()};
-}
-
 // The shortfall of one frequent query is no evidence against the model, so repeats are omitted.
 absl::Status CheckSignificantShortfall(const pb::RecallPromise& promise, uint32_t k,
                                        std::span<const SearchOutcome> outcomes) {
@@ -87,6 +67,21 @@ absl::Status CheckSignificantShortfall(const pb::RecallPromise& promise, uint32_
 }
 
 }  // namespace
+
+MeanRecall ComputeWeightedRecall(std::span<const SearchOutcome> outcomes) {
+  SampleMoments weights;
+  SampleMoments weighted_recalls;
+  for (const SearchOutcome& outcome : outcomes) {
+    weights.AddValue(outcome.weight);
+    weighted_recalls.AddValue(double{outcome.weight} * outcome.recall);
+  }
+  const double mean = weighted_recalls.GetMean() / weights.GetMean();
+  SampleMoments deviations;
+  for (const SearchOutcome& outcome : outcomes) {
+    deviations.AddValue(outcome.weight * (outcome.recall - mean));
+  }
+  return {mean, deviations.GetStandardError() / weights.GetMean()};
+}
 
 absl::Status CheckMeasuredRecall(const pb::RecallPromise& promise, const pb::RecallAtK& row) {
   std::string finding;

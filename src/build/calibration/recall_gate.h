@@ -21,6 +21,14 @@ absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, u
 // however slightly.
 absl::Status CheckMeasuredRecall(const pb::RecallPromise& promise, const pb::RecallAtK& row);
 
+struct MeanRecall {
+  double mean = 0;
+  double standard_error = 0;
+};
+
+// `outcomes` is not empty.
+MeanRecall ComputeWeightedRecall(std::span<const SearchOutcome> outcomes);
+
 // Whether the mean recall of `outcomes`, which is not empty, or its 95% interval is below `target`.
 bool IsMeanRecallBelow(double target, std::span<const SearchOutcome> outcomes);
 bool IsRecallIntervalBelow(double target, std::span<const SearchOutcome> outcomes);

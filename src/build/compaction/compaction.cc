@@ -7,6 +7,7 @@
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/compaction/base_version.h"
+#include "build/compaction/stand_in_queries.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
@@ -143,6 +144,16 @@ class CompactionPlanner {
       AddBlobs(pin->blobs.Find(pb::BLOB_QUERY_SAMPLE), task);
       AddBlobs(scan->blobs.Find(pb::BLOB_CORE_SAMPLE), task);
     }
+    if (upserted_count_ > 0) {
+      pb::TaskInput& task = stage.AddTask(pb::TASK_BOUND_STAND_INS);
+      UseStandInQueries(GetListTraining(base_).recall().k(), task);
+      AddBlobs(scan->blobs.Find(pb::BLOB_CORE_SAMPLE), task);
+      uint64_t row_count = 0;
+      for (const pb::Blob& segment : merge_.blobs.Find(pb::BLOB_UPSERTED_ROWS)) {
+        if (row_count < kStandInsPerKind) AddBlob(segment, task);
+        row_count += segment.record_count();
+      }
+    }
     stage.AddKeyedTasks(pb::TASK_READ_ENTRIES, base_.partitions_size(),
                         [&](pb::TaskInput& task) { ReserveManifestMemory(task); });
     return stage.Finish();
@@ -157,17 +168,32 @@ class CompactionPlanner {
                           AddKeyedBlobs(merge_.blobs, pb::BLOB_RETAINED_ROWS, task);
                           AddKeyedBlobs(merge_.blobs, pb::BLOB_UPSERTED_ROWS, task);
                         });
-    for (const pb::BlobKind kind : {pb::BLOB_RETAINED_ROWS, pb::BLOB_UPSERTED_ROWS}) {
-      ASSIGN_OR_RETURN(const pb::Snapshot rows, DescribeMergedRows(history_, {kind}));
+    ASSIGN_OR_RETURN(const pb::Snapshot live_rows, DescribeMergedRows(history_));
+    ASSIGN_OR_RETURN(const auto upserted_rows,
+                     DescribeMergedRows(history_, {pb::BLOB_UPSERTED_ROWS}));
+    for (const pb::BlobKind kind :
+         {pb::BLOB_NEIGHBORS, pb::BLOB_UPSERTED_NEIGHBORS, pb::BLOB_STAND_IN_NEIGHBORS}) {
+      if (kind != pb::BLOB_NEIGHBORS && upserted_count_ == 0) break;
+      const pb::Snapshot& rows = kind == pb::BLOB_UPSERTED_NEIGHBORS ? upserted_rows : live_rows;
       for (pb::Snapshot& part : SplitSnapshot(rows, GetInputTaskRowCount(live_count_))) {
         pb::TaskInput& task = stage.AddTask(pb::TASK_SEARCH_LIVE_ROWS);
         *task.mutable_snapshot() = std::move(part);
-        task.set_has_upserted_rows(kind == pb::BLOB_UPSERTED_ROWS);
+        task.set_neighbor_kind(kind);
+        if (kind == pb::BLOB_STAND_IN_NEIGHBORS) {
+          AddStandInQueries(entries, task);
+          continue;
+        }
         task.set_first_key(GetFirstQueryOfBlock(GetGateQueries().begin));
-        AddBlobs(entries.blobs.Find(pb::BLOB_QUERY_BLOCK), task);
+        task.set_key_count(GetGateQueries().end - task.first_key());
+        AddKeyedBlobs(entries.blobs, pb::BLOB_QUERY_BLOCK, task);
       }
     }
     return stage.Finish();
+  }
+
+  void AddStandInQueries(const StageOutput& entries, pb::TaskInput& task) const {
+    UseStandInQueries(GetListTraining(base_).recall().k(), task);
+    AddBlobs(entries.blobs.Find(pb::BLOB_QUERY_BLOCK, kStandInBlockKey), task);
   }
 
   absl::StatusOr<StagePlan> PlanStoreRows(const StageOutput& assign) {
@@ -237,23 +263,35 @@ class CompactionPlanner {
     ASSIGN_OR_RETURN(const StageOutput* verify, history_.GetOutput(pb::STAGE_VERIFY));
     const pb::BuildLayout& layout = history_.layout();
     StageBuilder stage(history_, pb::STAGE_MEASURE);
-    QueryRange gate = GetGateQueries();
-    if (!HasScaledCounts()) {
-      AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
-      gate.end = std::min(gate.end, gate.begin + kScalingQueryCount);
-    }
-    for (size_t query = gate.begin; query < gate.end; query += layout.queries_per_task()) {
-      pb::TaskInput& task =
-          stage.AddTask(HasScaledCounts() ? pb::TASK_MEASURE : pb::TASK_MEASURE_COUNTS);
-      ReserveManifestMemory(task);
-      task.set_first_key(query);
-      task.set_key_count(std::min<size_t>(layout.queries_per_task(), gate.end - query));
-      *task.mutable_manifest() = manifest;
-      AddBlob(state, task);
-      AddBlobs(entries->blobs.Find(pb::BLOB_QUERY_BLOCK, GetFirstQueryOfBlock(query)), task);
-      for (const pb::BlobKind kind : {pb::BLOB_NEIGHBORS, pb::BLOB_UPSERTED_NEIGHBORS}) {
-        AddBlobs(assign->blobs.Find(kind, GetNeighborKey(layout, query)), task);
+    const auto add_tasks = [&](pb::TaskKind kind, pb::BlobKind neighbor_kind, QueryRange queries) {
+      for (size_t query = queries.begin; query < queries.end; query += layout.queries_per_task()) {
+        pb::TaskInput& task = stage.AddTask(kind);
+        ReserveManifestMemory(task);
+        task.set_first_key(query);
+        task.set_key_count(std::min<size_t>(layout.queries_per_task(), queries.end - query));
+        task.set_neighbor_kind(neighbor_kind);
+        *task.mutable_manifest() = manifest;
+        AddBlob(state, task);
+        const uint32_t key = GetNeighborKey(layout, query);
+        AddBlobs(assign->blobs.Find(neighbor_kind, key), task);
+        if (neighbor_kind == pb::BLOB_STAND_IN_NEIGHBORS) {
+          AddStandInQueries(*entries, task);
+          continue;
+        }
+        AddBlobs(entries->blobs.Find(pb::BLOB_QUERY_BLOCK, GetFirstQueryOfBlock(query)), task);
+        AddBlobs(assign->blobs.Find(pb::BLOB_UPSERTED_NEIGHBORS, key), task);
       }
+    };
+    const QueryRange gate = GetGateQueries();
+    if (HasScaledCounts()) {
+      add_tasks(pb::TASK_MEASURE, pb::BLOB_NEIGHBORS, gate);
+      return stage.Finish();
+    }
+    AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
+    add_tasks(pb::TASK_MEASURE_COUNTS, pb::BLOB_NEIGHBORS,
+              {gate.begin, std::min(gate.end, gate.begin + kScalingQueryCount)});
+    if (upserted_count_ > 0) {
+      add_tasks(pb::TASK_MEASURE_COUNTS, pb::BLOB_STAND_IN_NEIGHBORS, {0, 2 * kStandInsPerKind});
     }
     return stage.Finish();
   }

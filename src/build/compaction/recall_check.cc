@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <numeric>
 #include <string>
 #include <vector>
 
@@ -10,8 +9,10 @@
 
 #include "build/calibration/calibration.h"
 #include "build/calibration/gate_round.h"
+#include "build/calibration/recall_gate.h"
 #include "build/compaction/base_version.h"
 #include "build/compaction/compaction_tasks.h"
+#include "build/compaction/stand_in_queries.h"
 #include "build/planning/build_layout.h"
 #include "build/stages/calibration_validation.h"
 #include "build/stages/exact_neighbors.h"
@@ -45,7 +46,7 @@ pb::ProbeModel ScaleModel(double factor, pb::ProbeModel model) {
 
 // `neighbors` and `upserted_neighbors` are exact, and may include the query's own row. A row that
 // is tied with one beyond the first k need not be in `answer`.
-void AddAnswer(const QuerySpec& query, const LocalAnswer& answer,
+void AddAnswer(const QuerySpec& query, float weight, const LocalAnswer& answer,
                std::vector<ExactNeighbor> neighbors,
                std::span<const ExactNeighbor> upserted_neighbors, pb::ScaledRecall& step) {
   std::erase_if(neighbors, [&](const ExactNeighbor& row) { return row.id == query.own_id; });
@@ -63,60 +64,68 @@ void AddAnswer(const QuerySpec& query, const LocalAnswer& answer,
     step.set_upserted_found_count(step.upserted_found_count() + found_count);
   }
   step.add_recalls(1 - static_cast<float>(miss_count) / static_cast<float>(query.k));
-  step.set_list_count(step.list_count() + answer.scanned_list_count);
+  step.add_weights(weight);
+  step.set_list_count(step.list_count() + weight * static_cast<double>(answer.scanned_list_count));
 }
 
-struct StepResult {
-  // The smaller excess over its goal of the recall of all rows, and of that of the upserted ones.
-  double recall_surplus = 0;
-  double read_count = 0;
+// The answers of all tasks with one factor.
+struct StepAnswers {
+  std::vector<SearchOutcome> outcomes;
+  double mean_list_count = 0;
+  double upserted_neighbor_count = 0;
+  double upserted_found_count = 0;
 };
 
-absl::StatusOr<StepResult> SummarizeStep(std::span<const pb::ScaledRecalls> parts, int index,
-                                         double trained_recall, double target) {
-  std::vector<double> recalls;
-  double list_count = 0;
-  double neighbor_count = 0;
-  double found_count = 0;
+absl::StatusOr<StepAnswers> CollectAnswers(std::span<const pb::ScaledRecalls> parts, int index) {
+  StepAnswers answers;
+  double total_weight = 0;
   for (const pb::ScaledRecalls& part : parts) {
     RETURN_IF_ERROR(RequireConsistentMessage(part, index < part.steps_size()));
     const pb::ScaledRecall& step = part.steps(index);
-    recalls.insert(recalls.end(), step.recalls().begin(), step.recalls().end());
-    list_count += static_cast<double>(step.list_count());
-    neighbor_count += static_cast<double>(step.upserted_neighbor_count());
-    found_count += static_cast<double>(step.upserted_found_count());
+    RETURN_IF_ERROR(RequireConsistentMessage(step, step.weights_size() == step.recalls_size()));
+    for (int query = 0; query < step.recalls_size(); ++query) {
+      answers.outcomes.push_back({.recall = step.recalls(query), .weight = step.weights(query)});
+      total_weight += step.weights(query);
+    }
+    answers.mean_list_count += step.list_count();
+    answers.upserted_neighbor_count += static_cast<double>(step.upserted_neighbor_count());
+    answers.upserted_found_count += static_cast<double>(step.upserted_found_count());
   }
-  const auto query_count = static_cast<double>(recalls.size());
-  const double mean = std::accumulate(recalls.begin(), recalls.end(), 0.0) / query_count;
-  double squared_error = 0;
-  for (const double recall : recalls) squared_error += (recall - mean) * (recall - mean);
-  const double standard_error = std::sqrt(squared_error) / query_count;
+  if (total_weight > 0) answers.mean_list_count /= total_weight;
+  return answers;
+}
+
+// Returns the least excess of a recall over its goal.
+double ComputeRecallSurplus(const StepAnswers& sample, std::span<const SearchOutcome> stand_ins,
+                            double trained_recall, double target) {
   // The trained recall has a margin for the hardest kinds of query. The target has none.
-  StepResult result{mean + standard_error - trained_recall, list_count / query_count};
-  if (neighbor_count >= kMinUpsertedNeighborCount) {
-    result.recall_surplus =
-        std::min(result.recall_surplus, found_count / neighbor_count - 2 * standard_error - target);
+  const MeanRecall recall = ComputeWeightedRecall(sample.outcomes);
+  double surplus = recall.mean + recall.standard_error - trained_recall;
+  if (sample.upserted_neighbor_count >= kMinUpsertedNeighborCount) {
+    const double upserted_recall = sample.upserted_found_count / sample.upserted_neighbor_count;
+    surplus = std::min(surplus, upserted_recall - 2 * recall.standard_error - target);
   }
-  return result;
+  if (stand_ins.empty()) return surplus;
+  // Rows may be harder queries than those of the sample, wherever they are.
+  const MeanRecall upserted = ComputeWeightedRecall(stand_ins.first(stand_ins.size() / 2));
+  const MeanRecall retained = ComputeWeightedRecall(stand_ins.last(stand_ins.size() / 2));
+  const double goal = std::min(target, retained.mean - retained.standard_error);
+  return std::min(surplus, upserted.mean + 2 * upserted.standard_error - goal);
 }
 
 }  // namespace
 
 absl::Status RunSearchLiveRowsTask(TaskContext& context) {
-  const auto search_rows = [&](pb::BlobKind kind) {
-    ASSIGN_OR_RETURN(auto neighbors, NeighborCandidateWriter::Create(context, kind));
-    RETURN_IF_ERROR(
-        ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
-                     [&](const InputBatch& batch) { return neighbors.AddBatch(batch); }));
-    return neighbors.Flush();
-  };
-  if (context.input().has_upserted_rows())
-    RETURN_IF_ERROR(search_rows(pb::BLOB_UPSERTED_NEIGHBORS));
-  return search_rows(pb::BLOB_NEIGHBORS);
+  ASSIGN_OR_RETURN(auto neighbors,
+                   NeighborCandidateWriter::Create(context, context.input().neighbor_kind()));
+  RETURN_IF_ERROR(ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
+                               [&](const InputBatch& batch) { return neighbors.AddBatch(batch); }));
+  return neighbors.Flush();
 }
 
 absl::Status RunMeasureCountsTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(const pb::CalibrationState state, ReadState(context));
+  ASSIGN_OR_RETURN(const auto state,
+                   context.ReadMessage<pb::CalibrationState>(pb::BLOB_CALIBRATION_STATE));
   std::vector<ProbeModel> models;
   pb::ScaledRecalls recalls;
   for (const double factor : kCountFactors) {
@@ -125,10 +134,11 @@ absl::Status RunMeasureCountsTask(TaskContext& context) {
     recalls.add_steps();
   }
   const uint32_t offset = context.input().first_key() % kQueryBlockSize;
-  ASSIGN_OR_RETURN(const auto block,
-                   context.ReadMessage<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK,
-                                                       context.input().first_key() - offset));
-  ASSIGN_OR_RETURN(const GroundTruth neighbors, ReadExactNeighbors(context));
+  ASSIGN_OR_RETURN(const auto blocks, context.ReadMessages<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK));
+  RETURN_IF_ERROR(RequireConsistentMessage(context.input(), blocks.size() == 1));
+  const pb::QueryBlock& block = blocks[0];
+  const pb::BlobKind neighbor_kind = context.input().neighbor_kind();
+  ASSIGN_OR_RETURN(const GroundTruth neighbors, ReadExactNeighbors(context, neighbor_kind));
   ASSIGN_OR_RETURN(const GroundTruth upserted_neighbors,
                    ReadExactNeighbors(context, pb::BLOB_UPSERTED_NEIGHBORS));
   ASSIGN_OR_RETURN(const auto denylist, Denylist::Read(context.store(), context.spec().denylist()));
@@ -138,18 +148,22 @@ absl::Status RunMeasureCountsTask(TaskContext& context) {
   LocalSearcher searcher = source->CreateSearcher();
   for (uint32_t index = 0; index < context.input().key_count(); ++index) {
     RETURN_IF_ERROR(context.CheckCancelled());
-    QuerySpec query{.vector = ViewFloatMatrix(block.vectors()).row(offset + index),
+    const auto row = static_cast<int>(offset + index);
+    const float weight = block.weights().empty() ? 1 : block.weights(row);
+    QuerySpec query{.vector = ViewFloatMatrix(block.vectors()).row(row),
                     .k = manifest.list_training().recall().k(),
                     .denied_count = denylist.size(),
                     .is_denied = [&](uint64_t id) { return denylist.Contains(id); }};
-    if (!block.own_ids().empty()) query.own_id = block.own_ids(static_cast<int>(offset + index));
+    if (!block.own_ids().empty()) query.own_id = block.own_ids(row);
     for (int step = 0; const ProbeModel& model : models) {
       ASSIGN_OR_RETURN(const LocalAnswer answer, searcher.Search(model, query));
-      AddAnswer(query, answer, neighbors[index], upserted_neighbors[index],
+      AddAnswer(query, weight, answer, neighbors[index], upserted_neighbors[index],
                 *recalls.mutable_steps(step++));
     }
   }
-  return context.WriteMessage(pb::BLOB_SCALED_RECALLS, context.input().first_key(), recalls);
+  return context.WriteMessage(
+      neighbor_kind == pb::BLOB_NEIGHBORS ? pb::BLOB_SCALED_RECALLS : pb::BLOB_STAND_IN_RECALLS,
+      context.input().first_key(), recalls);
 }
 
 absl::Status RunScaleCountsTask(TaskContext& context) {
@@ -158,19 +172,23 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
                    context.ReadMessages<pb::ScaledRecalls>(pb::BLOB_SCALED_RECALLS));
   ASSIGN_OR_RETURN(const BaseVersion base, ReadBaseVersion(context));
   const pb::RecallAtK trained = GetListTraining(base.manifest).recall();
-  StepResult previous;
+  ASSIGN_OR_RETURN(const auto stand_in_parts,
+                   context.ReadMessages<pb::ScaledRecalls>(pb::BLOB_STAND_IN_RECALLS));
+  double previous_surplus = 0;
+  double previous_list_count = 0;
   for (int index = 0; index < std::ssize(kCountFactors); ++index) {
-    ASSIGN_OR_RETURN(const StepResult step, SummarizeStep(parts, index, trained.recall_mean(),
-                                                          context.spec().promise().target()));
-    if (step.recall_surplus < 0) {
-      previous = step;
+    ASSIGN_OR_RETURN(const StepAnswers sample, CollectAnswers(parts, index));
+    ASSIGN_OR_RETURN(const StepAnswers stand_ins, CollectAnswers(stand_in_parts, index));
+    const double surplus = ComputeRecallSurplus(sample, stand_ins.outcomes, trained.recall_mean(),
+                                                context.spec().promise().target());
+    if (surplus < 0) {
+      previous_surplus = surplus;
+      previous_list_count = sample.mean_list_count;
       continue;
     }
-    const double position =
-        index == 0 ? 1 : previous.recall_surplus / (previous.recall_surplus - step.recall_surplus);
-    if (std::lerp(previous.read_count, step.read_count, position) >
-        kMaxReadGrowth * trained.reads_mean())
-      break;
+    const double position = index == 0 ? 1 : previous_surplus / (previous_surplus - surplus);
+    const double list_count = std::lerp(previous_list_count, sample.mean_list_count, position);
+    if (list_count > kMaxReadGrowth * trained.reads_mean()) break;
     const double factor =
         std::lerp(kCountFactors[std::max(index - 1, 0)], kCountFactors[index], position);
     *state.mutable_model() = ScaleModel(factor, state.model());

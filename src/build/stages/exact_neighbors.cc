@@ -192,14 +192,13 @@ absl::Status ReduceCandidates(const TaskContext& context, pb::BlobKind kind,
 
 }  // namespace
 
-absl::Status RunBoundQueriesTask(TaskContext& context) {
+absl::Status BoundQueries(const TaskContext& context, const VectorRecords& sample,
+                          pb::QueryBlock& block) {
   // Limits the memory of a search.
   constexpr size_t kBatchSize = kCalibrationBlockSize / 4;
-  ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   ASSIGN_OR_RETURN(const Denylist denylist,
                    Denylist::Read(context.store(), context.spec().denylist()));
   const auto allowed_sample = RemoveDeniedRows(denylist, sample.vectors, sample.ids);
-  ASSIGN_OR_RETURN(pb::QueryBlock block, SelectQueries(context, sample));
   const MatrixView queries = ViewFloatMatrix(block.vectors());
   for (size_t first = 0; first < queries.row_count(); first += kBatchSize) {
     RETURN_IF_ERROR(context.CheckCancelled());
@@ -209,6 +208,13 @@ absl::Status RunBoundQueriesTask(TaskContext& context) {
                  spec.skips_denied_ids && allowed_sample ? *allowed_sample : sample,
                  sample.ids.size(), spec.depth, block);
   }
+  return absl::OkStatus();
+}
+
+absl::Status RunBoundQueriesTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  ASSIGN_OR_RETURN(pb::QueryBlock block, SelectQueries(context, sample));
+  RETURN_IF_ERROR(BoundQueries(context, sample, block));
   RETURN_IF_ERROR(AddSampledFilters(context, sample, block));
   return context.WriteMessage(pb::BLOB_QUERY_BLOCK, context.input().first_key(), block);
 }

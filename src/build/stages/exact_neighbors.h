@@ -23,6 +23,10 @@
 
 namespace flashvec {
 
+// Adds the bounds of the queries of `block`, which start at the task's first key.
+absl::Status BoundQueries(const TaskContext& context, const VectorRecords& sample,
+                          pb::QueryBlock& block);
+
 // Writes the BLOB_QUERY_BLOCK that starts at the task's first key.
 absl::Status RunBoundQueriesTask(TaskContext& context);
 
