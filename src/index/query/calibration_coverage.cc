@@ -85,13 +85,16 @@ Checks FindChecksOfScans(const ScannedQuery& scanned, double depth_ratio) {
     return Checks::kListsAndCodes;
   }
   if (!planner.UsesFilteredRanking()) return Checks::kNone;
-  const FilteredRanking::ShareErrors errors = planner.filtered_ranking().CompareShares(scans);
-  if (errors.lacks_near_matches) return Checks::kListsAndCodes;
+  if (const FilteredRanking& ranking = planner.filtered_ranking(); ranking.LacksMatches(scans)) {
+    // A scan counts no rejected rows in lists without matches, so it may have missed a
+    // displacement.
+    return ranking.HasSeveralRanges() ? Checks::kListsAndCodes : Checks::kLists;
+  }
   // Calibration measures filters without removed ids.
   const bool has_removed_ids = static_cast<double>(query.k + answer.excluded_count) >
                                kToleratedDepthRatio * static_cast<double>(query.k) +
                                    static_cast<double>(answer.written_count);
-  return errors.lacks_matches || has_removed_ids ? Checks::kLists : Checks::kNone;
+  return has_removed_ids ? Checks::kLists : Checks::kNone;
 }
 
 }  // namespace flashvec

@@ -46,8 +46,6 @@ constexpr double kMinListRatio = 1.5;
 constexpr double kToleratedMissRatio = 2.75;
 // Below this multiple of the expected matches, the estimated shares were wrong.
 constexpr double kMinConfirmedShare = 0.65;
-// The fewest lists that any query reads.
-constexpr size_t kNearestListCount = 8;
 
 }  // namespace
 
@@ -156,8 +154,7 @@ double FilteredRanking::GetUnreadListRatio() const {
   return static_cast<double>(lists_.size()) / static_cast<double>(GetLists(budget()).size()) - 1;
 }
 
-FilteredRanking::ShareErrors FilteredRanking::CompareShares(
-    std::span<const ShardTask> scans) const {
+bool FilteredRanking::LacksMatches(std::span<const ShardTask> scans) const {
   absl::flat_hash_map<ListId, float> measured_shares;
   for (const ShardTask& scan : scans) {
     for (size_t i = 0; i < scan.lists.size(); ++i) {
@@ -165,19 +162,11 @@ FilteredRanking::ShareErrors FilteredRanking::CompareShares(
     }
   }
   const size_t list_count = GetLists(budget()).size();
-  if (list_count == 0) return {};
-  const size_t near_count = std::min(kNearestListCount, list_count);
   double confirmed_mass = 0;
-  double near_mass = 0;
   for (size_t i = 0; i < list_count; ++i) {
-    const float share = measured_shares[lists_[i].id];
-    confirmed_mass += std::min(share, eligible_lists_[i].share);
-    if (i < near_count) near_mass += share;
+    confirmed_mass += std::min(measured_shares[lists_[i].id], eligible_lists_[i].share);
   }
-  return {.lacks_matches = confirmed_mass < kMinConfirmedShare * masses_[list_count - 1],
-          .lacks_near_matches =
-              HasSeveralRanges() &&
-              near_mass < kMinConfirmedShare * GetRowShare() * static_cast<double>(near_count)};
+  return list_count > 0 && confirmed_mass < kMinConfirmedShare * masses_[list_count - 1];
 }
 
 bool FilteredRanking::RaiseListCount(size_t min_list_count) {

@@ -50,6 +50,8 @@ class FilteredRanking {
   bool uses_value_lists() const { return uses_value_lists_; }
   // The share of all rows that the filter accepts, if its conditions are independent.
   double GetRowShare() const;
+  // Whether the filter accepts several ranges of an attribute.
+  bool HasSeveralRanges() const;
   // Whether the query's nearest lists have far fewer matches than the average list.
   bool AvoidsNearestLists() const;
   // Whether calibration has shown that the budget suffices for queries and filters like these.
@@ -61,15 +63,8 @@ class FilteredRanking {
   // See MissEstimateInputs::unread_list_ratio.
   double GetUnreadListRatio() const;
 
-  struct ShareErrors {
-    // The lists have clearly fewer matches than their estimated shares.
-    bool lacks_matches = false;
-    // The filter has several ranges, and its first lists have few matches. It probably excludes
-    // the values near the query.
-    bool lacks_near_matches = false;
-  };
-  // `scans` are finished.
-  ShareErrors CompareShares(std::span<const ShardTask> scans) const;
+  // Whether the finished `scans` have clearly fewer matches than the estimated shares.
+  bool LacksMatches(std::span<const ShardTask> scans) const;
 
   // Returns whether the lists are still chosen. If not, continue to rank.
   bool RaiseListCount(size_t min_list_count);
@@ -84,8 +79,6 @@ class FilteredRanking {
   }
 
  private:
-  // Whether the filter accepts several ranges of an attribute.
-  bool HasSeveralRanges() const;
   // Whether calibration has measured filters like this one.
   bool IsCalibrated() const;
   void OrderLists(ListRanking& ranking);

@@ -16,11 +16,6 @@ constexpr size_t kOutlierListFactor = 4;
 // deadline.
 constexpr size_t kAffordableListCount = 1024;
 
-// No other queries average out the misses of a frequent one under its filter. It is an outlier, and
-// reads the lists of this multiple of GetMinSampleSize unless that is far above the range of k.
-constexpr size_t kFrequentSampleFactor = 8;
-constexpr size_t kMaxFrequentRangeFactor = 4;
-
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
 
@@ -44,7 +39,9 @@ void ListPlanner::Start(const RoutingData& routing, const QuerySpec& query,
   difficulty_ = model.PredictDifficulty(nearest_groups_);
   anchor_distance_ = ComputeAffinities(model.proto().anchors(), routing.router->metric(),
                                        query.vector, affinities_);
-  if (query.filter != nullptr) RaiseFilteredDemand();
+  if (query.filter != nullptr && query.filter->IsFragmented()) {
+    demand_.probe_k = std::max(demand_.probe_k, GetMinSampleSize(*routing.promise));
+  }
 
   auto [homes, region] = routing.shard_map->LocateQuery(query.vector, nearest_groups_, query.k);
   region_ = region;
@@ -53,19 +50,6 @@ void ListPlanner::Start(const RoutingData& routing, const QuerySpec& query,
   if (query.filter != nullptr && query.filter->IsUnsatisfiable()) {
     SetLists({}, /*is_exhaustive=*/true);
   }
-}
-
-void ListPlanner::RaiseFilteredDemand() {
-  const ProbeModel& model = *routing_->probe_model;
-  const size_t sample_size = GetMinSampleSize(*routing_->promise);
-  if (query_->filter->IsFragmented()) demand_.probe_k = std::max(demand_.probe_k, sample_size);
-  is_frequent_ =
-      query_->fixed_filter_budget == 0 &&
-      IsFrequentQuery(model.proto().anchors(), routing_->router->metric(), query_->vector);
-  if (!is_frequent_) return;
-  demand_.probe_k = std::max(
-      demand_.probe_k,
-      std::min(kFrequentSampleFactor * sample_size, kMaxFrequentRangeFactor * model.GetMaxKnotK()));
 }
 
 void ListPlanner::Replan(const ListDemand& demand) {
@@ -136,7 +120,10 @@ void ListPlanner::AddScores() {
     }
   }
   if (query_->filter != nullptr) {
-    const bool is_outlier = is_frequent_ || sample_coverage_ != SampleCoverage::kDense;
+    // No other queries average out the misses of a frequent one under its filter.
+    const bool is_outlier = sample_coverage_ != SampleCoverage::kDense ||
+                            IsFrequentQuery(routing_->probe_model->proto().anchors(),
+                                            routing_->router->metric(), query_->vector);
     return ChooseFilteredLists(
         filtered_ranking_.AddRanking(ranking_, PredictListCount(), is_outlier));
   }

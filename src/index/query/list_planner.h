@@ -67,7 +67,6 @@ class ListPlanner {
   }
 
  private:
-  void RaiseFilteredDemand();
   void StartRanking(const ShardList& homes);
   RankingOptions GetPreciseOptions() const;
   SampleCoverage FindSampleCoverage() const;
@@ -92,8 +91,6 @@ class ListPlanner {
   float anchor_distance_ = 0;
   // Set by the first ranking, which is never of value lists.
   std::optional<SampleCoverage> sample_coverage_;
-  // The query has a filter, and is one of QueryAnchors.frequent_queries.
-  bool is_frequent_ = false;
   bool doubles_lists_ = false;
   // The fewest lists of a query with SampleCoverage::kSparse.
   size_t sparse_list_count_ = 0;

@@ -69,8 +69,7 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
                      .distances = plan_.answer().distances,
                      .scanned_list_count = plan_.scanned_list_count(),
                      .scan_step_count = plan_.scan_step_count(),
-                     .excluded_count = plan_.answer().excluded_count,
-                     .is_below_target = plan_.IsBelowTarget()};
+                     .excluded_count = plan_.answer().excluded_count};
 }
 
 absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {

@@ -39,8 +39,6 @@ struct LocalAnswer {
   size_t excluded_count = 0;
   // See ListPlanner::ExceedsRankingLimit. The answer is then empty.
   bool is_refused = false;
-  // See QueryPlan::IsBelowTarget.
-  bool is_below_target = false;
 };
 
 // Not thread-safe; use one per thread. Errors are those of the source.
