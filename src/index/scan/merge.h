@@ -32,9 +32,6 @@ struct ScanStatistics {
   std::vector<uint32_t> first_list_indices;
   // For each list, its eligible entries as a share of the list capacity.
   std::vector<float> measured_shares;
-  // The rejected entries that precede the first result, as the number of results that they would
-  // yield at the match rate just after it. About 1 if the filter is independent of the distances.
-  float displacement = 0;
   // For each id of the ShardResult, the distinct rejected rows that precede it. Empty if either
   // count exceeds a limit, which is low if the rejected entries are no nearer than the others.
   std::vector<uint32_t> rejected_counts;

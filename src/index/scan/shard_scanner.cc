@@ -31,9 +31,6 @@ namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
-// The results that determine the match rate for ScanStatistics::displacement.
-constexpr size_t kMatchRateSampleSize = 40;
-
 // ScanStatistics::rejected_counts is limited to these, which bounds its message and its memory.
 constexpr size_t kMaxCountedResultCount = 32'768;
 constexpr size_t kMaxCountedEntryCount = 1 << 18;
@@ -56,18 +53,6 @@ bool ShouldCountRejectedRows(const EntrySelector& eligible, const EntrySelector&
   const size_t eligible_far_count = eligible.entry_count() - eligible_near_count;
   return static_cast<double>(near_count * eligible_far_count) >=
          kMinCountedEntryRatio * static_cast<double>(far_count * eligible_near_count);
-}
-
-float ComputeDisplacement(const EntrySelector& eligible, const EntrySelector& rejected,
-                          const ShardResult& result) {
-  if (result.distances.size() < kMatchRateSampleSize) return 0;
-  const auto count_entries = [&](float max_distance) {
-    return eligible.CountEntries(max_distance) + rejected.CountEntries(max_distance);
-  };
-  const size_t preceding_count = count_entries(std::nextafter(result.distances[0], -kInfinity));
-  const size_t total_count = count_entries(result.distances[kMatchRateSampleSize - 1]);
-  return static_cast<float>(kMatchRateSampleSize * preceding_count) /
-         static_cast<float>(std::max(kMatchRateSampleSize, total_count - preceding_count));
 }
 
 }  // namespace
@@ -167,7 +152,6 @@ void ShardScanner::Finish(ShardResult& result) {
 void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
                                      ScanStatistics& statistics) const {
   state_->selector.ComputeStatistics(lists, state_->codec->list_capacity(), result.ids, statistics);
-  statistics.displacement = ComputeDisplacement(state_->selector, state_->rejected_entries, result);
   statistics.rejected_counts.clear();
   const float max_distance = state_->selector.max_selected_distance();
   if (result.ids.size() >

@@ -39,7 +39,6 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
                                               response.first_list_indices().end());
     task.statistics.measured_shares.assign(response.measured_shares().begin(),
                                            response.measured_shares().end());
-    task.statistics.displacement = response.displacement();
     task.statistics.rejected_counts.assign(response.rejected_counts().begin(),
                                            response.rejected_counts().end());
     if (task.HasStatistics() || task.filter == nullptr) return absl::OkStatus();

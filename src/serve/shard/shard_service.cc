@@ -118,12 +118,10 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
   response.mutable_errors()->Assign(task.result.errors.begin(), task.result.errors.end());
-  const auto& [first_list_indices, measured_shares, displacement, rejected_counts] =
-      task.statistics;
+  const auto& [first_list_indices, measured_shares, rejected_counts] = task.statistics;
   response.mutable_first_list_indices()->Assign(first_list_indices.begin(),
                                                 first_list_indices.end());
   response.mutable_measured_shares()->Assign(measured_shares.begin(), measured_shares.end());
-  response.set_displacement(displacement);
   response.mutable_rejected_counts()->Assign(rejected_counts.begin(), rejected_counts.end());
   response.set_drive_reads(cost.read_count);
   response.set_drive_bytes_read(cost.byte_count);
