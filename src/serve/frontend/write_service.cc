@@ -67,7 +67,8 @@ void WriteService::AcceptCall(const Handler& handler, asio::io_context& context,
     asio::post(context, [=, &context] { FailAtDeadline(timed_call, context, deadline); });
     return deadline;
   };
-  call.on_done = [this, &context, timed_call, byte_count](const absl::StatusOr<uint64_t>& revision) {
+  call.on_done = [this, &context, timed_call,
+                  byte_count](const absl::StatusOr<uint64_t>& revision) {
     asio::post(context, [timed_call, revision] {
       timed_call->timer.reset();
       Response response;
@@ -78,7 +79,8 @@ void WriteService::AcceptCall(const Handler& handler, asio::io_context& context,
     pending_bytes_ -= byte_count;
   };
   const std::lock_guard lock(mutex_);
-  if (is_stopped_) return timed_call->call.Fail(absl::UnavailableError("the node is shutting down"));
+  if (is_stopped_)
+    return timed_call->call.Fail(absl::UnavailableError("the node is shutting down"));
   if (pending_bytes_ >= kMaxPendingBytes) {
     return timed_call->call.Fail(absl::UnavailableError(
         absl::StrCat("the node already has ", pending_bytes_, " bytes of unfinished writes")));
@@ -139,8 +141,7 @@ absl::Status WriteService::StartWrite(pb::WriteKind kind, const Call& call) {
   ASSIGN_OR_RETURN(const LoadedVersion* version, index->SelectVersion(request.model_tag()));
   ASSIGN_OR_RETURN(pb::AppendRequest append,
                    CreateAppendRequest(kind, std::move(request), version->data->manifest()));
-  client_.StartAppend(std::move(append), deadline,
-                      call.on_done);
+  client_.StartAppend(std::move(append), deadline, call.on_done);
   return absl::OkStatus();
 }
 
