@@ -110,7 +110,7 @@ class BuildWritesTest : public BuildFixture, public testing::WithParamInterface<
   pb::BuildSpec spec_;
   std::string input_text_;
   LogAppender log_{*store_, "test"};
-  std::mt19937 random_{1};
+  std::mt19937 random_{1};  // NOLINT(bugprone-random-generator-seed)
   RowsById expected_rows_;
 };
 
@@ -229,8 +229,9 @@ TEST_P(BuildWritesTest, RecomputesLostMergedRows) {
   std::string key;
   const auto delete_rows = [&](const StagePlan& plan, StageResults& results) {
     if (plan.name == "merge-writes") key = results[0].summary().key();
-    if (plan.name == "check-space" && !key.empty())
+    if (plan.name == "check-space" && !key.empty()) {
       CHECK_OK(store_->Delete(std::exchange(key, "")));
+    }
   };
   ASSERT_OK_AND_ASSIGN(const LocalBuild build,
                        BuildNextVersion({.on_stage_complete = delete_rows}));

@@ -90,8 +90,9 @@ absl::Status DeleteGarbage(const std::string& prefix, const LocalBuild& build, O
   const std::vector<std::string> keys = ListVersionKeys(build.manifest);
   ASSIGN_OR_RETURN(const auto objects, store.List(prefix));
   for (const ObjectInfo& object : objects) {
-    if (object.key == build.manifest_ref.key() || std::ranges::binary_search(keys, object.key))
+    if (object.key == build.manifest_ref.key() || std::ranges::binary_search(keys, object.key)) {
       continue;
+    }
     RETURN_IF_ERROR(store.Delete(object.key));
   }
   return absl::OkStatus();
@@ -127,7 +128,7 @@ absl::Status RunBenchmark() {
     return absl::InvalidArgumentError("--base has fewer rows than --rows and all --upserts");
   }
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::shuffle(order, std::mt19937(0));
+  std::ranges::shuffle(order, std::mt19937(0));  // NOLINT(bugprone-random-generator-seed)
   Matrix rows = GatherRows(file.vectors, std::span(order).first(row_count));
   std::vector<uint64_t> upsert_rounds(order.size());
 

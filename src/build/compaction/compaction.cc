@@ -244,10 +244,13 @@ class CompactionPlanner {
       ASSIGN_OR_RETURN(const StageOutput* output,
                        history_.GetOutput({pb::STAGE_READ_ENTRIES, pb::STAGE_CALIBRATE}));
       ASSIGN_OR_RETURN(const pb::Blob blob, output->blobs.FindUnique(pb::BLOB_CALIBRATION_STATE));
-      if (history_.GetLastStageKind() == pb::STAGE_MEASURE) return PlanRecallCheck(blob, last);
+      if (history_.GetLastStageKind() == pb::STAGE_MEASURE) return PlanRecallCheck(*output, last);
       ASSIGN_OR_RETURN(const auto state, history_.reader().ReadMessage<pb::CalibrationState>(blob));
       if (state.round() != pb::CALIBRATION_ROUND_DONE) return PlanMeasure(blob, manifest);
       *manifest.mutable_probe_model() = state.model();
+      ASSIGN_OR_RETURN(const pb::Blob training, output->blobs.FindUnique(pb::BLOB_LIST_TRAINING));
+      ASSIGN_OR_RETURN(*manifest.mutable_list_training(),
+                       history_.reader().ReadMessage<pb::ListTraining>(training));
       // The limits below the range of k stay as callers know them.
       *manifest.mutable_recall_report()->mutable_results() = state.report().results();
     }
@@ -296,12 +299,13 @@ class CompactionPlanner {
     return stage.Finish();
   }
 
-  StagePlan PlanRecallCheck(const pb::Blob& state, const StageOutput& measure) {
+  StagePlan PlanRecallCheck(const StageOutput& previous, const StageOutput& measure) {
     StageBuilder stage(history_, pb::STAGE_CALIBRATE);
     pb::TaskInput& task =
         stage.AddTask(HasScaledCounts() ? pb::TASK_CHECK_RECALL : pb::TASK_SCALE_COUNTS);
     ReserveManifestMemory(task);
-    AddBlob(state, task);
+    AddBlobs(previous.blobs.Find(pb::BLOB_CALIBRATION_STATE), task);
+    AddBlobs(previous.blobs.Find(pb::BLOB_LIST_TRAINING), task);
     AddBlobs(measure.blobs.GetAll(), task);
     return stage.Finish();
   }

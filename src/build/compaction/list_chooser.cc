@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kCandidateGroupCount = 32;
 constexpr size_t kCandidateCount = 128;
 // A row needs this many times the copies of a trained row for the same recall.
-constexpr double kCopyFactor = 1.5;
+constexpr double kCopyFactor = 1.7;
 // It proposes this many times those, for the room that deletes have freed.
 constexpr double kProposalFactor = 1.3;
 // The penalty of a list in the same direction as a chosen one, in units of the candidates' range of
@@ -65,6 +65,7 @@ absl::StatusOr<std::vector<ScoredList>> ListChooser::RankLists(std::span<const f
                                                                uint32_t partition) {
   ASSIGN_OR_RETURN(const Partition* loaded, LoadPartition(partition));
   std::vector<const GroupBlock*> blocks;
+  blocks.reserve(loaded->groups.size());
   for (const GroupBlock& block : loaded->groups) blocks.push_back(&block);
   std::vector<ScoredList> lists;
   ScoreGroups(manifest_.metric(), vector, blocks, CountLists(loaded->groups), lists);

@@ -25,7 +25,8 @@ namespace {
 
 // Above this multiple of the reads of newly trained lists, a compaction trains again.
 constexpr double kMaxReadGrowth = 1.25;
-// The measured multiples of the list counts. Recall is interpolated between them.
+// The measured multiples of the calibrated list counts. Recall is interpolated between them. Every
+// compaction starts from 1, so that sampling errors do not accumulate.
 constexpr std::array kCountFactors = {1.0, 1.1, 1.25};
 // The gate raises the counts by about 15% in this many attempts, and by far more in later ones.
 constexpr uint32_t kMaxGateRetryCount = 2;
@@ -39,7 +40,8 @@ absl::StatusOr<pb::CalibrationState> ReadState(const TaskContext& context) {
   return state;
 }
 
-pb::ProbeModel ScaleModel(double factor, pb::ProbeModel model) {
+pb::ProbeModel ScaleModel(double factor, const pb::ListTraining& training, pb::ProbeModel model) {
+  factor /= training.count_factor();
   for (pb::ProbeKnot& knot : *model.mutable_knots()) ScaleCounts(factor, knot);
   return model;
 }
@@ -126,10 +128,12 @@ absl::Status RunSearchLiveRowsTask(TaskContext& context) {
 absl::Status RunMeasureCountsTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const auto state,
                    context.ReadMessage<pb::CalibrationState>(pb::BLOB_CALIBRATION_STATE));
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context.store(), context.input().manifest()));
   std::vector<ProbeModel> models;
   pb::ScaledRecalls recalls;
   for (const double factor : kCountFactors) {
-    ASSIGN_OR_RETURN(ProbeModel model, ProbeModel::FromProto(ScaleModel(factor, state.model())));
+    ASSIGN_OR_RETURN(ProbeModel model, ProbeModel::FromProto(ScaleModel(
+                                           factor, manifest.list_training(), state.model())));
     models.push_back(std::move(model));
     recalls.add_steps();
   }
@@ -142,7 +146,6 @@ absl::Status RunMeasureCountsTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const GroundTruth upserted_neighbors,
                    ReadExactNeighbors(context, pb::BLOB_UPSERTED_NEIGHBORS));
   ASSIGN_OR_RETURN(const auto denylist, Denylist::Read(context.store(), context.spec().denylist()));
-  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context.store(), context.input().manifest()));
   ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(context.store(), manifest,
                                                              GetListCacheBytes(context.spec())));
   LocalSearcher searcher = source->CreateSearcher();
@@ -171,7 +174,8 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const auto parts,
                    context.ReadMessages<pb::ScaledRecalls>(pb::BLOB_SCALED_RECALLS));
   ASSIGN_OR_RETURN(const BaseVersion base, ReadBaseVersion(context));
-  const pb::RecallAtK trained = GetListTraining(base.manifest).recall();
+  pb::ListTraining training = GetListTraining(base.manifest);
+  const pb::RecallAtK& trained = training.recall();
   ASSIGN_OR_RETURN(const auto stand_in_parts,
                    context.ReadMessages<pb::ScaledRecalls>(pb::BLOB_STAND_IN_RECALLS));
   double previous_surplus = 0;
@@ -191,7 +195,9 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
     if (list_count > kMaxReadGrowth * trained.reads_mean()) break;
     const double factor =
         std::lerp(kCountFactors[std::max(index - 1, 0)], kCountFactors[index], position);
-    *state.mutable_model() = ScaleModel(factor, state.model());
+    *state.mutable_model() = ScaleModel(factor, training, state.model());
+    training.set_count_factor(factor);
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
     return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, state);
   }
   context.summary().set_retraining_reason(
@@ -206,6 +212,9 @@ absl::Status RunCheckRecallTask(TaskContext& context) {
   RETURN_IF_ERROR(ValidateRoundSamples(state, samples));
   const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationRound(state, samples);
   if (next.ok() && next->gate_retry_count() <= kMaxGateRetryCount) {
+    ASSIGN_OR_RETURN(const auto training,
+                     context.ReadMessage<pb::ListTraining>(pb::BLOB_LIST_TRAINING));
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
     return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, *next);
   }
   context.summary().set_retraining_reason(

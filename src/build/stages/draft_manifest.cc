@@ -249,6 +249,7 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
     manifest.set_home_skipped_share(spec.home_skipped_share());
   }
   manifest.clear_probe_model();
+  if (manifest.has_list_training()) manifest.mutable_list_training()->set_count_factor(1);
   manifest.clear_recall_report();
   return manifest;
 }
