@@ -22,7 +22,9 @@ TEST(ConcurrentIdMapTest, SharedTableKeepsItsEntriesWhileTheMapGrows) {
     if (i % 2 == 0) map.SetValue(ids.back(), i);
   }
   std::vector<uint32_t> values(ids.size());
-  map.table().FindValues(ids, values);
+  std::vector<ConcurrentIdMap::Match> matches;
+  map.table().FindValues(ids, matches);
+  for (const auto [index, value] : matches) values[index] = value;
   EXPECT_EQ(values, expected_values);
   EXPECT_EQ(first_table->FindValue(0), 1U);
   EXPECT_EQ(first_table->FindValue(UINT64_MAX), 3U);

@@ -42,6 +42,9 @@ struct ColumnFilter {
     return range != ranges.end() && range->lower < code;
   }
   bool ContainsKey(std::string_view key) const {
+    if (key_ranges.size() == 1) {
+      return key_ranges[0].lower.Precedes(key) != key_ranges[0].upper.Precedes(key);
+    }
     const auto range = std::ranges::partition_point(
         key_ranges, [key](const KeyRange& other) { return other.upper.Precedes(key); });
     return range != key_ranges.end() && range->lower.Precedes(key);

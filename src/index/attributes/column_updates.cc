@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "util/prefetch.h"
-
 namespace flashvec {
 namespace {
 
@@ -39,12 +37,6 @@ std::optional<std::string_view> ColumnUpdates::FindKey(RecordHandle latest_updat
     handle = record.previous_update;
   }
   return std::nullopt;
-}
-
-void ColumnUpdates::PrefetchKeys(std::span<const RecordHandle> latest_updates) const {
-  for (const RecordHandle handle : latest_updates) {
-    if (handle != 0) Prefetch(records_->GetRecord(handle), kKeyOffset);
-  }
 }
 
 uint64_t ColumnUpdates::CountRowsInRanges(const pb::AttributeColumn& column,

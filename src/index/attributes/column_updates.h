@@ -10,6 +10,8 @@
 #include <span>
 #include <string_view>
 
+#include <absl/base/prefetch.h>
+
 #include "index/attributes/key_range.h"
 #include "util/concurrent_id_map.h"
 #include "util/record_arena.h"
@@ -28,7 +30,9 @@ class ColumnUpdates {
   // Returns the id's last key after `after_revision` and up to `revision`.
   std::optional<std::string_view> FindKey(RecordHandle latest_update, uint64_t after_revision,
                                           uint64_t revision) const;
-  void PrefetchKeys(std::span<const RecordHandle> latest_updates) const;
+  void PrefetchKey(RecordHandle latest_update) const {
+    absl::PrefetchToLocalCache(records_->GetRecord(latest_update));
+  }
 
   // Both are upper bounds, and concern the rows of the version's lists.
   uint64_t updated_row_count() const { return updated_row_count_; }

@@ -21,6 +21,17 @@ void KeepPositions(const char* codes, size_t code_bits, Predicate accepts_code,
   positions.resize(end - positions.data());
 }
 
+// Calls `visit` with the fastest equivalent of column.ContainsCode.
+void VisitCodePredicate(const ColumnFilter& column, auto visit) {
+  if (column.ranges.size() == 1) {
+    visit([range = column.ranges[0]](uint64_t code) {
+      return range.upper - code < range.upper - range.lower;
+    });
+  } else {
+    visit([&column](uint64_t code) { return column.ContainsCode(code); });
+  }
+}
+
 // The packed codes, and their width in bits.
 std::pair<const char*, size_t> GetColumnCodes(const Codec& codec, const ColumnFilter& column,
                                               const char* list) {
@@ -38,15 +49,8 @@ size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, co
   for (const ColumnFilter& column : filter.columns()) {
     if (column.has_matching_updates) continue;
     const auto [codes, bits] = GetColumnCodes(codec, column, list);
-    if (column.ranges.size() == 1) {
-      const auto is_in_range = [range = column.ranges[0]](uint64_t code) {
-        return range.upper - code < range.upper - range.lower;
-      };
-      KeepPositions(codes, bits, is_in_range, positions_);
-    } else {
-      const auto is_in_ranges = [&](uint64_t code) { return column.ContainsCode(code); };
-      KeepPositions(codes, bits, is_in_ranges, positions_);
-    }
+    VisitCodePredicate(
+        column, [&](auto accepts_code) { KeepPositions(codes, bits, accepts_code, positions_); });
   }
   // Last, because a lookup costs more than the test of a code.
   for (const ColumnFilter& column : filter.columns()) {
@@ -63,19 +67,24 @@ void EntryFilter::ApplyUpdatedColumn(const Codec& codec, const ColumnFilter& col
   std::ranges::transform(positions_, ids_.begin(), [=](uint32_t position) {
     return ReadPackedId(packed_ids, id_bits, position);
   });
-  updates_.resize(ids_.size());
   column.updates->latest_updates().FindValues(ids_, updates_);
-  column.updates->PrefetchKeys(updates_);
+  for (const auto [index, update] : updates_) column.updates->PrefetchKey(update);
 
   const auto [codes, bits] = GetColumnCodes(codec, column, list);
-  const auto accepts_entry = [&, update = updates_.begin()](uint64_t code) mutable {
-    if (const RecordHandle handle = *update++; handle != 0) {
-      const auto key = column.updates->FindKey(handle, /*after_revision=*/0, revision);
-      if (key) return column.ContainsKey(*key);
-    }
-    return column.ContainsCode(code);
-  };
-  KeepPositions(codes, bits, accepts_entry, positions_);
+  is_accepted_.resize(positions_.size());
+  VisitCodePredicate(column, [&](auto accepts_code) {
+    std::ranges::transform(positions_, is_accepted_.begin(), [=](uint32_t position) {
+      return accepts_code(ReadPackedId(codes, bits, position));
+    });
+  });
+  for (const auto [index, update] : updates_) {
+    const auto key = column.updates->FindKey(update, /*after_revision=*/0, revision);
+    if (key) is_accepted_[index] = column.ContainsKey(*key) ? 1 : 0;
+  }
+  size_t count = 0;
+  for (size_t i = 0; i < positions_.size(); count += is_accepted_[i++])
+    positions_[count] = positions_[i];
+  positions_.resize(count);
 }
 
 const char* EntryFilter::CompactEntries(const Codec& codec, const char* list, float* distances) {

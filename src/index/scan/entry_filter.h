@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "index/encoding/codec.h"
+#include "util/concurrent_id_map.h"
 
 namespace flashvec {
 
@@ -31,9 +32,10 @@ class EntryFilter {
                           const char* list);
 
   std::vector<uint32_t> positions_;
-  // Parallel to `positions_`, in ApplyUpdatedColumn.
+  // The buffers of ApplyUpdatedColumn.
   std::vector<uint64_t> ids_;
-  std::vector<uint32_t> updates_;
+  std::vector<uint32_t> is_accepted_;
+  std::vector<ConcurrentIdMap::Match> updates_;
   std::vector<uint64_t> packed_ids_;
   size_t entry_count_ = 0;
 };

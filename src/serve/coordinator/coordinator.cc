@@ -51,7 +51,7 @@ QuerySpec CreateQuerySpec(const Query& query) {
           .is_shard_local = [version = query.pinned.version](
                                 uint32_t shard) { return version->shards[shard].local != nullptr; },
           .filter = query.filter.get(),
-          .writes = GetWriteEffects(query.pinned)};
+          .writes = GetWriteEffects(query)};
 }
 
 void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {

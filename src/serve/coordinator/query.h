@@ -3,6 +3,8 @@
 #include <memory>
 #include <optional>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "flashvec/v1/search.pb.h"
 #include "index/query/shard_task.h"
 #include "serve/peers/shard_scope.h"
@@ -52,6 +54,8 @@ struct Query {
   PinnedVersion pinned;
   // That of `request`, if it has one, for the pinned version.
   std::unique_ptr<const CodeFilter> filter;
+  // Those among the results of its scans so far.
+  absl::flat_hash_set<uint64_t> hidden_ids;
   // A scan that runs after the query's refusal, only to update the ScanTimeEstimator.
   std::optional<ShardTask> timing_scan;
   v1::SearchResponse response;

@@ -123,9 +123,7 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
   for (const ShardTask* task : plan_.tasks()) {
     if (!IsScanning()) break;
     query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
-    // The merge looks them up one at a time.
-    if (query_.pinned.delta != nullptr)
-      query_.pinned.delta->id_states->PrefetchIds(task->result.ids);
+    RecordHiddenIds(*task, query_);
   }
   co_return status;
 }

@@ -67,12 +67,21 @@ absl::Status PinRevision(Query& query) {
                       pinned.GetRevision(), pinned.index->name, query.request.min_revision()));
 }
 
-WriteEffects GetWriteEffects(const PinnedVersion& pinned) {
-  const DeltaSnapshot* delta = pinned.delta.get();
+WriteEffects GetWriteEffects(const Query& query) {
+  const DeltaSnapshot* delta = query.pinned.delta.get();
   if (delta == nullptr) return {};
   return {.hidden_count = delta->hidden_count,
-          .is_hidden = [delta](uint64_t id) { return delta->IsHidden(id); },
+          .is_hidden = [&query](uint64_t id) { return query.hidden_ids.contains(id); },
           .written_count = delta->written_count};
+}
+
+void RecordHiddenIds(const ShardTask& scan, Query& query) {
+  const DeltaSnapshot* delta = query.pinned.delta.get();
+  if (delta == nullptr || delta->hidden_count == 0) return;
+  const std::vector<uint64_t> ids = delta->SelectHiddenIds(scan.result.ids);
+  // In a sparse table, nearly every lookup ends at its first group.
+  if (query.hidden_ids.empty()) query.hidden_ids.reserve(2 * ids.size());
+  query.hidden_ids.insert(ids.begin(), ids.end());
 }
 
 // Another node may have another denylist, so the denied rows are removed here. If they are many,

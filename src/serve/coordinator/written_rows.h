@@ -13,7 +13,9 @@ namespace flashvec {
 // below the request's `min_revision`.
 absl::Status PinRevision(Query& query);
 
-WriteEffects GetWriteEffects(const PinnedVersion& pinned);
+// The result knows the hidden ids of the scans that were passed to RecordHiddenIds.
+WriteEffects GetWriteEffects(const Query& query);
+void RecordHiddenIds(const ShardTask& scan, Query& query);
 
 // Fills `task.rows` from every shard, and appends the other nodes that answered to `members`.
 Task<absl::Status> FindWrittenRows(ShardSearcher& searcher, const Query& query,

@@ -26,11 +26,12 @@ void RemoveReplacedEntries(TimePoint time, std::mutex& mutex, std::deque<Entry>&
 }  // namespace
 
 std::vector<uint64_t> DeltaSnapshot::SelectHiddenIds(std::span<const uint64_t> ids) const {
-  std::vector<uint32_t> states(ids.size());
-  id_states->FindValues(ids, states);
+  std::vector<ConcurrentIdMap::Match> matches;
+  id_states->FindValues(ids, matches);
   std::vector<uint64_t> hidden_ids;
-  for (size_t i = 0; i < ids.size(); ++i) {
-    if (IsHiddenState(states[i])) hidden_ids.push_back(ids[i]);
+  hidden_ids.reserve(matches.size());
+  for (const auto [index, state] : matches) {
+    if (state / 2 <= hidden_count) hidden_ids.push_back(ids[index]);
   }
   return hidden_ids;
 }

@@ -29,11 +29,9 @@ namespace flashvec {
 
 // A delta at one revision. Thread-safe, and takes no lock.
 struct DeltaSnapshot {
-  // Whether an upsert or a delete has named `id`, which makes its entries in the lists obsolete.
-  bool IsHidden(uint64_t id) const { return IsHiddenState(id_states->FindValue(id)); }
-  // Returns those of `ids` that are.
+  // Returns, in any order, those that an upsert or a delete has named. Their entries in the lists
+  // are obsolete.
   std::vector<uint64_t> SelectHiddenIds(std::span<const uint64_t> ids) const;
-  bool IsHiddenState(uint32_t state) const { return state != 0 && state / 2 <= hidden_count; }
 
   uint64_t revision = 0;
   bool has_signed_ids = false;

@@ -101,8 +101,9 @@ class VersionDeltaTest : public testing::TestWithParam<uint64_t> {
   void ExpectContents(const DeltaSnapshot& delta, const DeltaModel& model) const {
     std::vector<uint64_t> ids;
     while (ids.size() < kIdCount) ids.push_back(MixBits(ids.size()));
+    ids = delta.SelectHiddenIds(ids);
     std::ranges::sort(ids);
-    EXPECT_TRUE(std::ranges::equal(delta.SelectHiddenIds(ids), model.hidden_ids));
+    EXPECT_TRUE(std::ranges::equal(ids, model.hidden_ids));
     EXPECT_EQ(delta.written_count, model.rows.size());
 
     std::set<Neighbor> expected_rows;
