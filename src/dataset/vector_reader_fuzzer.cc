@@ -29,8 +29,7 @@ void ParseFileNames(std::string_view content) {
     names.emplace_back(line.substr(0, NAME_MAX));
     files.push_back({"directory", names.back()});
   }
-  FindMissingPart(files, false);
-  FindMissingPart(files, true);
+  FindMissingPart(files);
   std::ranges::sort(names, {}, MakeNumericSortKey);
   CHECK_OK(CheckFileOrderIsUnambiguous(names));
 }
