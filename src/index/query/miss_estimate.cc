@@ -18,6 +18,8 @@ constexpr double kQuantileMissShare = 0.7;
 
 // The missed rows fall as the list count to the power of minus this.
 constexpr double kMissExponent = 1.5;
+// They fall more slowly in precise lists, which have no copies, and are this many times as many.
+constexpr double kPreciseListMissFactor = 2;
 
 // The fewest results after the k-th that determine the density of distances there.
 constexpr size_t kMinWindowRadius = 20;
@@ -162,6 +164,7 @@ size_t GetSampleSize(const pb::RecallPromise& promise, size_t k) {
 
 MissRates EstimateMissRates(const MissEstimateInputs& inputs) {
   MissRates rates = {.unread_lists = EstimateUnreadMissRate(inputs)};
+  if (inputs.uses_precise_lists) rates.unread_lists *= kPreciseListMissFactor;
   for (size_t k = inputs.min_k; inputs.checks_codes && k <= inputs.k; k *= 2) {
     rates.misranked_codes = std::max(rates.misranked_codes, EstimateCodeMissRate(inputs.sample, k));
   }

@@ -38,6 +38,7 @@ struct MissEstimateInputs {
   double standard_error_count = 0;
   // False if calibration covers the misses of the codes, which then count as 0.
   bool checks_codes = true;
+  bool uses_precise_lists = false;
 };
 
 // Expected shares of the k nearest eligible rows.

@@ -318,6 +318,7 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   }
   if (planner_.is_exhaustive()) inputs.unread_list_ratio = 0;
   inputs.checks_codes = state_.checks == Checks::kListsAndCodes;
+  inputs.uses_precise_lists = demand.uses_precise_lists;
   const MissRates rates = EstimateMissRates(inputs);
   if (rates.GetTotal() <= max_rate) {
     const bool has_too_few_lists = state_.checks != Checks::kNone && !planner_.is_exhaustive() &&
