@@ -147,7 +147,8 @@ absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Router& rou
     plan.Start(routing, {.vector = queries.row(row), .k = 1000 + row * 7 % 2001});
     if (plan.tasks().size() > 1) two_round_share += query_share;
     RETURN_IF_ERROR(SelectLists(router.metric(), queries.row(row), source, plan));
-    const std::vector<uint32_t> choices = ListNodes(manifest, plan.homes(), node_count);
+    const std::vector<uint32_t> choices =
+        ListNodes(manifest, plan.planner().ranking().homes(), node_count);
     tasks[row] = {{choices, kQueryTime}};
     for (const ShardTask* task : plan.tasks()) {
       if (!task->is_home) {
