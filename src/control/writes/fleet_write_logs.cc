@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "catalog/records.h"
 #include "control/fleet/catalog_leader.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -89,7 +90,10 @@ absl::Status FleetWriteLogs::TrimLog(std::string_view index, uint64_t revision) 
 }
 
 absl::Status FleetWriteLogs::DiscardWritesIfDropped(std::string_view index) {
-  return leader_->DiscardRecordsIfDropped(std::string(index));
+  ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
+  if (!record->has_writes() || !IsDropped(*record)) return absl::OkStatus();
+  RETURN_IF_ERROR(leader_->DiscardRecordsIfDropped(record->name()));
+  return StoredLog(store_, index).DeleteTrimmedObjects();
 }
 
 }  // namespace flashvec
