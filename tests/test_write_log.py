@@ -287,6 +287,7 @@ def test_a_dropped_index_keeps_only_its_revision(start_cluster, is_log_lost):
 
     build_index(cluster)
     assert find_deleted_ids(client) == set()
+    assert not list(cluster.directory.glob("store/log/items/segments/*"))
     assert client.delete("items", [2], request_id="first") > old_revision
     assert find_deleted_ids(client) == {2}
 
