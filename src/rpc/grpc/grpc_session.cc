@@ -60,6 +60,7 @@ struct Stream {
   // Only these two kinds of call take more than one request.
   bool is_reflection = false;
   bool is_client_streaming = false;
+  bool is_write = false;
   bool uses_shared_limit = false;
   // Set for a relayed call of the public API.
   const google::protobuf::Descriptor* request_type = nullptr;
@@ -307,6 +308,8 @@ class GrpcSession final : public Http2Session {
     ASSIGN_OR_RETURN(stream.roles, roles);
     // The handler checks the role too, but only after its request has been parsed.
     if (path.starts_with("/flashvec.pb.")) RETURN_IF_ERROR(stream.roles.Require(Role::kCluster));
+    stream.is_write =
+        path.starts_with("/flashvec.v1.WriteService/") || path == "/flashvec.pb.LogService/Append";
     const auto& native_methods = shared_->options.native_methods;
     if (const auto method = native_methods.find(path); method != native_methods.end()) {
       stream.native_method = method->second;
@@ -350,8 +353,9 @@ class GrpcSession final : public Http2Session {
   }
 
   absl::Status ReadMessages(Stream& stream, std::string_view bytes) {
-    const size_t max_bytes =
-        stream.is_public ? kMaxPublicRequestBytes : connection_.GetMaxRequestBytes(stream.roles);
+    const size_t max_bytes = stream.is_public
+                                 ? kMaxPublicRequestBytes
+                                 : connection_.GetMaxRequestBytes(stream.roles, stream.is_write);
     const size_t max_call_bytes = stream.is_client_streaming ? kMaxClientStreamBytes : max_bytes;
     stream.received_bytes += bytes.size();
     if (stream.received_bytes > kGrpcPrefixBytes + max_call_bytes) {
@@ -360,8 +364,8 @@ class GrpcSession final : public Http2Session {
     }
     // The handler keeps all requests. It must not receive the last one of a refused call.
     if (stream.is_client_streaming) {
-      RETURN_IF_ERROR(
-          connection_.ChargeInput(stream.roles, stream.received_bytes, stream.charged_bytes));
+      RETURN_IF_ERROR(connection_.ChargeInput(stream.roles, stream.received_bytes,
+                                              stream.charged_bytes, stream.is_write));
     }
     stream.input.append(bytes);
     while (true) {
@@ -383,7 +387,8 @@ class GrpcSession final : public Http2Session {
       stream.input.shrink_to_fit();
     }
     if (stream.is_public || stream.is_client_streaming) return absl::OkStatus();
-    return connection_.ChargeInput(stream.roles, stream.input.size(), stream.charged_bytes);
+    return connection_.ChargeInput(stream.roles, stream.input.size(), stream.charged_bytes,
+                                   stream.is_write);
   }
 
   void ReleaseInput(Stream& stream) {

@@ -108,13 +108,14 @@ void ServerSession::CloseIfDrained() {
   if (last_busy_time_ <= now - linger_time) Close(absl::UnavailableError("the server has stopped"));
 }
 
-size_t ServerSession::GetMaxRequestBytes(RoleSet roles) const {
+size_t ServerSession::GetMaxRequestBytes(RoleSet roles, bool may_be_write) const {
   const bool may_write =
-      options().max_write_request_bytes > 0 && roles.Contains(options().write_role);
+      may_be_write && options().max_write_request_bytes > 0 && roles.Contains(options().write_role);
   return may_write ? options().max_write_request_bytes : options().limits.max_message_bytes;
 }
 
-absl::Status ServerSession::ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes) {
+absl::Status ServerSession::ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes,
+                                        bool may_be_write) {
   if (byte_count == charged_bytes) return absl::OkStatus();
   Role role = Role::kQuery;
   for (const Role privileged_role : {Role::kWrite, Role::kAdmin, Role::kCluster}) {
@@ -122,8 +123,8 @@ absl::Status ServerSession::ChargeInput(RoleSet roles, size_t byte_count, size_t
   }
   const size_t total_bytes = server_->buffered_bytes[static_cast<size_t>(role)] +=
       byte_count - std::exchange(charged_bytes, byte_count);
-  const size_t max_bytes =
-      options().max_buffer_bytes * GetMaxRequestBytes(roles) / options().limits.max_message_bytes;
+  const size_t max_bytes = options().max_buffer_bytes * GetMaxRequestBytes(roles, may_be_write) /
+                           options().limits.max_message_bytes;
   if (byte_count == 0 || total_bytes <= max_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       absl::StrCat("incomplete requests exceed the limit of ", max_bytes, " bytes"));

@@ -66,10 +66,12 @@ class ServerSession : public Connection {
   const RpcServerOptions& options() const { return server_->options; }
   asio::io_context& context() const { return *server_->threads[thread_index_].context; }
   absl::StatusOr<RoleSet> Authenticate(std::string_view token);
-  size_t GetMaxRequestBytes(RoleSet roles) const;
+  // Only gRPC names the method before the request, and so can exclude a write.
+  size_t GetMaxRequestBytes(RoleSet roles, bool may_be_write = true) const;
   // Changes the size of an incomplete request from `charged_bytes` to `byte_count`. Returns
   // RESOURCE_EXHAUSTED if that is not 0 and the requests of `roles` exceed `max_buffer_bytes`.
-  absl::Status ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes);
+  absl::Status ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes,
+                           bool may_be_write = true);
   void StartCall(CallId id, MethodNumber number, RoleSet roles, std::string_view request,
                  TimePoint deadline);
   // Does nothing unless call `id` is unanswered.
