@@ -1,4 +1,4 @@
-"""Open bugs of the catalog; see "Known issues" in README.md."""
+"""Open bugs of the catalog; see docs/known-issues.md."""
 
 import time
 

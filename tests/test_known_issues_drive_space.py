@@ -1,4 +1,4 @@
-"""Open bugs of drive space; see the known issues in README.md."""
+"""Open bugs of drive space; see docs/known-issues.md."""
 
 import pytest
 

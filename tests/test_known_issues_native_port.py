@@ -1,4 +1,4 @@
-"""An open bug of node availability; see the known issues in README.md."""
+"""An open bug of node availability; see docs/known-issues.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Open bugs of the query path; see the known issues in README.md."""
+"""Open bugs of the query path; see docs/known-issues.md."""
 
 import numpy as np
 import pytest

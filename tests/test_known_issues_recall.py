@@ -1,4 +1,4 @@
-"""Open bugs of the recall promise; see the known issues in README.md."""
+"""Open bugs of the recall promise; see docs/known-issues.md."""
 
 import contextlib
 import itertools

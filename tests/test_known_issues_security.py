@@ -1,4 +1,4 @@
-"""Open bugs of TLS and the listeners' limits; see "Known issues" in README.md."""
+"""Open bugs of TLS and the listeners' limits; see docs/known-issues.md."""
 
 import contextlib
 import socket

@@ -1,4 +1,4 @@
-"""Open bugs of the serving nodes; see "Known issues" in README.md."""
+"""Open bugs of the serving nodes; see docs/known-issues.md."""
 
 import os
 import signal

@@ -305,7 +305,7 @@ TEST(CatalogSimulationTest, EvictedNodesServeWithoutAMajorityAndReplaceMembersTh
   }
 }
 
-// An expected failure; see "Known issues" in README.md. n0 reaches the leader, and should serve.
+// An expected failure; see docs/known-issues.md. n0 reaches the leader, and should serve.
 TEST(CatalogSimulationTest, KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachablePeersHaveRestarted) {
   CatalogSimulation simulation(3, 0);
   simulation.Run(seconds(1));
@@ -317,7 +317,7 @@ TEST(CatalogSimulationTest, KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachableP
   EXPECT_OK(simulation.violation());
 }
 
-// An expected failure; see "Known issues" in README.md. The first change should be acknowledged.
+// An expected failure; see docs/known-issues.md. The first change should be acknowledged.
 TEST(CatalogSimulationTest, KnownIssueChangesNeedForceAfterACrashedMajorityHasMoved) {
   CatalogSimulation simulation(3, 0);
   simulation.EnableMembershipFaults();
