@@ -21,13 +21,15 @@ from flashvec.v1.search_pb2 import Filter, SearchRequest, SearchResponse
 from harness import create_certificate, generate_dataset, run_command, wait_until
 from harness.command import BINARY
 
-TOKENS = {role: f"{role}-secret-5f1c9a7e3b" for role in ("query", "admin", "cluster")}
+TOKENS = {role: f"{role}-secret-5f1c9a7e3b" for role in ("query", "write", "admin", "cluster")}
 WRONG_TOKEN = "wrong-secret-5f1c9a7e3b"
 TIMEOUT_SECONDS = 60
 
+WRITE_METHODS = {"Upsert", "Update", "Delete"}
 # Every other public method requires the admin token, and every internal one the cluster token.
 QUERY_METHODS = {
     "Search",
+    "GetRevision",
     "GetNodeStats",
     "GetClusterStatus",
     "GetIndex",
@@ -154,6 +156,8 @@ def test_every_grpc_method_requires_its_role(secured, process):
             if name in QUERY_METHODS:
                 continue
             required_role = "admin" if service.startswith("flashvec.v1.") else "cluster"
+            if name in WRITE_METHODS:
+                required_role = "write"
             for role in TOKENS.keys() - {required_role}:
                 code = call_grpc(channel, path, TOKENS[role])
                 assert code == grpc.StatusCode.PERMISSION_DENIED, f"{path} with the {role} token"
