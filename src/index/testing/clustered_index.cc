@@ -12,6 +12,7 @@
 #include "index/clustering/training_queries.h"
 #include "index/kernels/exact_search.h"
 #include "index/kernels/kmeans.h"
+#include "util/parallel.h"
 #include "util/random.h"
 
 namespace flashvec {
@@ -20,101 +21,193 @@ namespace {
 // Runs the steps for all partitions, one step after another.
 class ListTrainer {
  public:
-  ListTrainer(const ClusteringOptions& options, const PartitionTree& tree,
-              std::span<const Matrix> partitions)
-      : options_(options), tree_(tree), partitions_(partitions) {}
+  ListTrainer(const ClusteringOptions& options, MatrixView vectors, uint32_t partition_count,
+              const ExecutionOptions& execution)
+      : options_(options),
+        vectors_(vectors),
+        execution_(execution),
+        sample_(vectors.SliceRows(0, std::min(vectors.row_count(), kMaxSampleRowCount))),
+        tree_(PartitionTree::Build(options.metric, TrainPartitionCells(sample_, partition_count, 1))),
+        partitions_(tree_.partition_count()) {
+    const std::vector<uint32_t> assignments = AssignRows();
+    for (uint32_t i = 0; auto& rows : ListClusterMembers(assignments, partitions_.size())) {
+      partitions_[i].rows = std::move(rows);
+      // Concurrent steps must not insert into the maps.
+      states_[i];
+      queries_[i++];
+    }
+    execution_.on_step_complete("assign");
+  }
 
-  void SearchQueries(MatrixView vectors, MatrixView logged_queries) {
-    std::vector<uint32_t> stand_in_rows = MakeIndexRange(vectors.row_count());
+  void SearchQueries(MatrixView logged_queries) {
+    std::vector<uint32_t> stand_in_rows = MakeIndexRange(vectors_.row_count());
     std::erase_if(stand_in_rows, [&](uint32_t row) { return !IsStandInQuery(options_, row); });
     std::vector collectors(partitions_.size(),
-                           QueryCollector(options_.metric, vectors.dimension()));
+                           QueryCollector(options_.metric, vectors_.dimension()));
     const auto send_queries = [&](MatrixView queries, bool is_logged) {
       for (size_t row = 0;
            const uint32_t owner : AssignQueryOwners(options_.metric, tree_, queries)) {
         collectors[owner].Add(queries.row(row++), is_logged);
       }
     };
-    send_queries(GatherRows(vectors, stand_in_rows), /*is_logged=*/false);
+    send_queries(GatherRows(vectors_, stand_in_rows), /*is_logged=*/false);
     send_queries(logged_queries, /*is_logged=*/true);
 
     ByPartition<pb::QuantizedRows> samples;
     std::vector<pb::RowSubset> long_rows;
-    const float long_row_norm = FindLongRowNorm(options_, vectors, vectors.row_count());
+    const float long_row_norm = FindLongRowNorm(options_, sample_, vectors_.row_count());
     for (uint32_t i = 0; i < partitions_.size(); ++i) {
-      samples[i] = SampleRows(options_, partitions_[i]);
+      samples[i] = SampleRows(options_, GatherRows(vectors_, partitions_[i].rows));
       long_rows.push_back(SelectLongRows(i, samples[i], long_row_norm));
     }
-    for (uint32_t i = 0; i < partitions_.size(); ++i) {
-      const SampleSearch& search = searches_[i] =
+    RunStep("search", [&](uint32_t i, Partition& partition) {
+      partition.search =
           SearchSamples(options_.metric, i, collectors[i].Finish(tree_), samples, long_rows);
-      query_weight_per_row_ += search.query_weight / vectors.row_count();
-      SendQueries(i, search.queries, kDemandQueryStride);
-    }
+      SendQueries(i, partition.search.queries, kDemandQueryStride);
+    });
   }
 
   void ClusterPartitions() {
-    for (uint32_t i = 0; i < partitions_.size(); ++i) {
+    double query_weight = 0;
+    for (const Partition& partition : partitions_) query_weight += partition.search.query_weight;
+    RunStep("cluster", [&](uint32_t i, Partition& partition) {
+      const Matrix rows = GatherRows(vectors_, partition.rows);
       auto [model, state] =
-          ClusterPartition(options_, tree_, i, partitions_[i], received_[i], query_weight_per_row_);
-      models_[i] = std::move(model);
-      states_[i] = std::move(state);
-    }
+          ClusterPartition(options_, tree_, i, rows, ReceiveQueries(i, kDemandQueryStride),
+                           query_weight / vectors_.row_count());
+      partition.trial_rows = SelectTrialRows(model, rows);
+      partition.model = std::move(model);
+      states_.at(i) = std::move(state);
+    });
   }
 
   void SettlePrices(uint32_t trial_count) {
     ByPartition<pb::SampledChoices> choices;
     SendRoutedQueries(choices);
+    for (uint32_t i = 0; i < partitions_.size(); ++i) choices[i];
     for (uint32_t trial_index = 0; trial_index < trial_count; ++trial_index) {
-      ByPartition<std::vector<pb::CopyDemand>> demands;
-      for (uint32_t i = 0; i < partitions_.size(); ++i) {
-        Trial trial = RunTrial(options_, GetInputs(i), SelectTrialRows(models_[i], partitions_[i]),
+      RunStep("trial", [&](uint32_t i, Partition& partition) {
+        Trial trial = RunTrial(options_, GetInputs(i, ReceiveQueries(i)), partition.trial_rows,
                                trial_index, trial_count);
-        choices[i] = std::move(trial.choices);
-        for (auto& [owner, demand] : trial.demands) demands[owner].push_back(std::move(demand));
-      }
+        choices.at(i) = std::move(trial.choices);
+        partition.sent_demands = std::move(trial.demands);
+      });
       if (RoutesQueries(trial_index + 1)) SendRoutedQueries(choices);
-      for (auto& [i, state] : states_) {
-        UpdatePrices(options_, models_[i], demands[i], state);
-        TrainRouting(options_.metric, models_[i], demands[i], shifts_[i], state);
-      }
+      RunStep("price", [&](uint32_t i, Partition& partition) {
+        std::vector<pb::CopyDemand> demands;
+        for (const Partition& source : partitions_) {
+          if (source.sent_demands.contains(i)) demands.push_back(source.sent_demands.at(i));
+        }
+        UpdatePrices(options_, partition.model, demands, states_.at(i));
+        TrainRouting(options_.metric, partition.model, demands, partition.shifts, states_.at(i));
+      });
     }
   }
 
-  ChoiceInputs GetInputs(uint32_t partition) {
-    const ReceivedQueries& queries = received_[partition];
-    return {models_.at(partition), queries, FindNeighbors(partition, queries), states_};
-  }
+  ClusteredIndex FillAllLists() {
+    RunStep("spill", [&](uint32_t i, Partition& partition) {
+      partition.sent_proposals = ProposeListEntries(options_.metric, GetInputs(i, ReceiveQueries(i)),
+                                                    GatherRows(vectors_, partition.rows));
+    });
+    std::vector<std::vector<EntryProposal>> received(partitions_.size());
+    for (Partition& partition : partitions_) {
+      for (EntryProposal proposal : std::exchange(partition.sent_proposals, {})) {
+        proposal.row = partition.rows[proposal.row];
+        received[proposal.list.partition].push_back(proposal);
+      }
+    }
 
-  const pb::RoutingShifts& GetShifts(uint32_t partition) { return shifts_[partition]; }
+    std::vector<std::string> sections(partitions_.size());
+    std::vector<std::vector<GroupBlock>> groups(partitions_.size());
+    std::vector<std::vector<std::vector<ClusteredIndex::Entry>>> lists(partitions_.size());
+    RunStep("pack", [&](uint32_t i, const Partition& partition) {
+      const PartitionLayout layout =
+          FillLists(options_, partition.model, partition.shifts, received[i], vectors_);
+      sections[i] = layout.router_section;
+      for (const std::string& bytes : layout.group_blocks) {
+        groups[i].push_back(GroupBlock::Parse(vectors_.dimension(), bytes).value());
+      }
+      for (const auto& members : layout.list_members) {
+        auto& entries = lists[i].emplace_back();
+        for (const uint32_t index : members) {
+          entries.push_back({received[i][index].row, received[i][index].is_primary});
+        }
+      }
+    });
+    const Router router = Router::Build(options_.metric, vectors_.dimension(), sections).value();
+    return {Router::Parse(router.Serialize()).value(), std::move(groups), std::move(lists)};
+  }
 
  private:
-  void SendQueries(uint32_t owner, const pb::TrainingQueries& queries, uint32_t stride) {
-    const ByPartition<pb::TrainingQueries> owned_queries = {{owner, queries}};
-    for (const auto& [partition, subset] :
-         DivideQueries(queries, searches_[owner].results, stride)) {
-      received_.try_emplace(partition, stride).first->second.Add(subset, owned_queries);
+  static constexpr size_t kMaxSampleRowCount = 160'000;
+
+  struct Partition {
+    std::vector<uint32_t> rows;
+    SampleSearch search;
+    pb::ListModel model;
+    pb::RowSubset trial_rows;
+    pb::RoutingShifts shifts;
+    ByPartition<pb::QuerySubset> sent_queries;
+    ByPartition<pb::CopyDemand> sent_demands;
+    std::vector<EntryProposal> sent_proposals;
+  };
+
+  void RunStep(std::string_view name, absl::FunctionRef<void(uint32_t, Partition&)> step) {
+    RunInParallel(partitions_.size(), execution_.thread_count,
+                  [&](size_t i) { step(i, partitions_[i]); });
+    execution_.on_step_complete(name);
+  }
+
+  std::vector<uint32_t> AssignRows() const {
+    constexpr size_t kBatchSize = 65'536;
+    std::vector<uint32_t> assignments(vectors_.row_count());
+    RunInParallel(hwy::DivCeil(assignments.size(), kBatchSize), execution_.thread_count,
+                  [&](size_t batch) {
+                    const size_t first_row = batch * kBatchSize;
+                    std::vector<uint64_t> ids(std::min(kBatchSize, assignments.size() - first_row));
+                    std::iota(ids.begin(), ids.end(), first_row);
+                    std::ranges::copy(
+                        tree_.AssignPartitions(vectors_.SliceRows(first_row, ids.size()), ids),
+                        &assignments[first_row]);
+                  });
+    return assignments;
+  }
+
+  ChoiceInputs GetInputs(uint32_t partition, const ReceivedQueries& queries) const {
+    return {partitions_[partition].model, queries, FindNeighbors(partition, queries), states_};
+  }
+
+  void SendQueries(uint32_t owner, pb::TrainingQueries queries, uint32_t stride) {
+    Partition& partition = partitions_[owner];
+    partition.sent_queries = DivideQueries(queries, partition.search.results, stride);
+    queries_.at(owner) = std::move(queries);
+  }
+
+  ReceivedQueries ReceiveQueries(uint32_t partition, uint32_t stride = 1) const {
+    ReceivedQueries received(stride);
+    for (const Partition& owner : partitions_) {
+      if (!owner.sent_queries.contains(partition)) continue;
+      received.Add(owner.sent_queries.at(partition), queries_);
     }
+    return received;
   }
 
   void SendRoutedQueries(const ByPartition<pb::SampledChoices>& choices) {
-    received_.clear();
-    for (const auto& [owner, search] : searches_) {
-      pb::TrainingQueries queries = search.queries;
-      RouteQueries(options_.metric, search.results, states_, choices, queries);
-      SendQueries(owner, queries, /*stride=*/1);
-    }
+    RunStep("price", [&](uint32_t i, const Partition& partition) {
+      pb::TrainingQueries queries = partition.search.queries;
+      RouteQueries(options_.metric, partition.search.results, states_, choices, queries);
+      SendQueries(i, std::move(queries), /*stride=*/1);
+    });
   }
 
   const ClusteringOptions& options_;
-  const PartitionTree& tree_;
-  const std::span<const Matrix> partitions_;
-  double query_weight_per_row_ = 0;
-  ByPartition<SampleSearch> searches_;
-  ByPartition<ReceivedQueries> received_;
-  ByPartition<pb::ListModel> models_;
+  const MatrixView vectors_;
+  const ExecutionOptions& execution_;
+  const MatrixView sample_;
+  const PartitionTree tree_;
+  std::vector<Partition> partitions_;
+  ByPartition<pb::TrainingQueries> queries_;
   ByPartition<pb::ListState> states_;
-  ByPartition<pb::RoutingShifts> shifts_;
 };
 
 }  // namespace
@@ -150,48 +243,13 @@ double ClusteredIndex::MeasureRecall(MatrixView vectors, MatrixView queries, siz
 }
 
 ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView vectors,
-                                   uint32_t partition_count, MatrixView logged_queries) {
-  const auto tree =
-      PartitionTree::Build(options.metric, TrainPartitionCells(vectors, partition_count, 1));
-  std::vector<uint64_t> ids(vectors.row_count());
-  std::iota(ids.begin(), ids.end(), 0);
-  const auto rows = ListClusterMembers(tree.AssignPartitions(vectors, ids), tree.partition_count());
-  std::vector<Matrix> partitions;
-  partitions.reserve(rows.size());
-  for (const auto& members : rows) partitions.push_back(GatherRows(vectors, members));
-  ListTrainer trainer(options, tree, partitions);
-  trainer.SearchQueries(vectors, logged_queries);
+                                   uint32_t partition_count, MatrixView logged_queries,
+                                   const ExecutionOptions& execution) {
+  ListTrainer trainer(options, vectors, partition_count, execution);
+  trainer.SearchQueries(logged_queries);
   trainer.ClusterPartitions();
   trainer.SettlePrices(GetTrialCount(options, /*row_count=*/UINT64_MAX));
-
-  std::vector<std::vector<EntryProposal>> received(partitions.size());
-  for (uint32_t i = 0; i < partitions.size(); ++i) {
-    for (EntryProposal proposal :
-         ProposeListEntries(options.metric, trainer.GetInputs(i), partitions[i])) {
-      proposal.row = rows[i][proposal.row];
-      received[proposal.list.partition].push_back(proposal);
-    }
-  }
-
-  std::vector<std::string> sections;
-  std::vector<std::vector<GroupBlock>> groups(partitions.size());
-  std::vector<std::vector<std::vector<ClusteredIndex::Entry>>> lists(partitions.size());
-  for (uint32_t i = 0; i < partitions.size(); ++i) {
-    const PartitionLayout layout =
-        FillLists(options, trainer.GetInputs(i).model, trainer.GetShifts(i), received[i], vectors);
-    sections.push_back(layout.router_section);
-    for (const std::string& bytes : layout.group_blocks) {
-      groups[i].push_back(GroupBlock::Parse(vectors.dimension(), bytes).value());
-    }
-    for (const auto& members : layout.list_members) {
-      auto& entries = lists[i].emplace_back();
-      for (const uint32_t index : members) {
-        entries.push_back({received[i][index].row, received[i][index].is_primary});
-      }
-    }
-  }
-  const Router router = Router::Build(options.metric, vectors.dimension(), sections).value();
-  return {Router::Parse(router.Serialize()).value(), std::move(groups), std::move(lists)};
+  return trainer.FillAllLists();
 }
 
 Matrix MakeClusteredVectors(size_t row_count, size_t dimension, size_t cluster_count, float spread,

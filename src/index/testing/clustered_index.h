@@ -3,7 +3,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "index/clustering/list_clustering.h"
@@ -33,9 +35,16 @@ struct ClusteredIndex {
   std::vector<std::vector<std::vector<Entry>>> lists;  // By partition and list.
 };
 
-// `vectors` are canonical and not empty.
+struct ExecutionOptions {
+  size_t thread_count = 1;
+  // Gets the name of the build stage that has the finished step.
+  std::function<void(std::string_view)> on_step_complete = [](std::string_view) {};
+};
+
+// `vectors` are canonical, not empty and in random order.
 ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView vectors,
-                                   uint32_t partition_count, MatrixView logged_queries = {});
+                                   uint32_t partition_count, MatrixView logged_queries = {},
+ const ExecutionOptions& execution = {});
 
 // Points around `cluster_count` fixed centers whose components have standard deviation 1. `spread`
 // is the standard deviation around a center.
