@@ -5,6 +5,8 @@
 #include <numeric>
 #include <utility>
 
+#include "index/clustering/row_demand.h"
+
 namespace flashvec {
 namespace {
 
@@ -45,6 +47,7 @@ bool IsConsistent(const pb::ListState& state) {
 bool IsConsistent(const pb::ListModel& model, int dimension) {
   const int64_t list_count = SumCounts(model.group_sizes());
   return model.center_size() == dimension && model.hot_list_count() <= list_count &&
+         model.max_result_depth() > 0 && model.max_result_depth() <= kMaxResultDepth &&
          list_count <= model.primary_lists_size() &&
          AreAllBelow(model.primary_lists(), list_count) &&
          AreAllBelow(model.needed_rows(), model.primary_lists_size());
@@ -76,7 +79,9 @@ bool IsConsistentClusteringMessage(const google::protobuf::Message& message, int
     return SumCounts(choices->list_counts()) == choices->lists_size();
   }
   if (const auto* demand = DynamicCastMessage<pb::CopyDemand>(&message)) {
-    return demand->entry_counts_size() == demand->lists_size();
+    return demand->entry_counts_size() == demand->lists_size() &&
+           demand->width_ratios_size() == demand->readers().lists_size() &&
+           std::ranges::all_of(demand->width_ratios(), [](float ratio) { return ratio >= 0; });
   }
   if (const auto* means = DynamicCastMessage<pb::QueryMeans>(&message)) {
     return means->weights_size() == means->lists_size() &&
