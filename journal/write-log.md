@@ -1,0 +1,89 @@
+# The write log
+
+Writes must be durable, ordered and applied once, on a directory and on S3, and a dead node must not delay them. The
+catalog cannot carry them: one denied id takes 51 ms, and 5.5 s after a node has died.
+
+Options without a figure were rejected by reasoning and not built.
+
+## Fencing after trimming
+
+A segment is committed by creating its key if absent. That stops fencing once trimming deletes the key: a leader that was
+paused creates it again, and acknowledges a write that nobody will read.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Keep an empty object for every trimmed key | Millions of objects a day | Rejected |
+| Delete only 30 s after a marker, and check only after a slow commit | No request under load | Rejected: a pause that the clock misses would lose an acknowledged write |
+| After a commit, check that the preceding segment exists | One request | Wrong: a delayed request can create that one again too |
+| After a commit, list the newest start marker | One request | Adopted |
+
+My first design checked only in the writer. A paused reader can read the recreated segment as well. A checksum chain does
+not help, since that segment has the right predecessor. Readers therefore check the marker after each batch.
+
+I expected the extra request to be nearly free. On local MinIO it is. With 30 ms added to each request, the median
+acknowledgement is 193 ms, of which the check explains about 45 by arithmetic. Running it beside the next commit would
+save 15 of those, and was not built.
+
+## Keys
+
+Keys are complemented revisions, so one listing of one key finds the end of the log, and a gap cannot be taken for it.
+Probing the next key would be cheaper, but cannot tell a missing segment from the end.
+
+Reading one segment at a time takes three requests, and writing it two, so such a reader would never catch up. Readers list up
+to 1,000 keys and read 16 at once.
+
+## Request ids across leaders
+
+| Option | A new leader reads | Each call is stored |
+| --- | --- | --- |
+| Read all recent segments | Up to 262,144 objects | Once |
+| Every segment has the whole window | 1 object | In up to 6 MB a segment |
+| A Fenwick tree over the revisions | At most 19 objects | About 10 times 24 bytes. Adopted |
+
+Start markers hold the window too. Otherwise a retry after a compaction would be applied again.
+
+## Freshness
+
+A leader cannot simply vouch for its own head: until it writes, its predecessor is not fenced. An empty record at the
+start of each term would fence it, at one upload for each index, and with revisions that change without writes. Instead a
+leader acknowledges only within 4 s of a confirmation by etcd, and its successor reads each log once more after 5.5 s. The
+price is that a change of leader during an outage of the store stops the queries of indexes with writes.
+
+Nodes first read the store only after 3 s without the leader. A leader that dies after sending a segment to some nodes
+then left the others refusing that revision for so long. They now read it as soon as a poll fails.
+
+## Measurements
+
+All ran on three cores of an overloaded VM. `log_benchmark`, one run, in ms:
+
+| | Directory | MinIO |
+| --- | --- | --- |
+| The store's own conditional write of 100 rows (52 KB) | 2.1 | 7.5 |
+| A commit of 100 rows | 3.6 | 7.4 |
+| The store's own write of 10,000 rows (5.2 MB) | 19 | 45 |
+| A commit of 10,000 rows | 11 | 41 |
+| Replay of 1,023 segments of 100 rows | 29 | 596 |
+| A new leader's recovery of that log | 8 | 46 |
+
+A commit is within the noise of the bare write, which is the roofline: 240,000 rows/s for one index on MinIO, and 11 ms
+for an acknowledgement with group commit. Replay is 12 times as fast as writing.
+
+The cluster's figures are in `docs/write-log.md`. Its best medians of 33 to 58 ms are three to five times that roofline, with
+all processes competing for the three cores. The runs at a load average over 120 miss the goal of 140 ms in four of six
+cases, and that of 1 s in one. They also used a later build and a smaller index, so they do not show that the load alone is the
+cause. No idle machine was measured.
+
+The controller took 14 s of CPU in a run of 30 s at 100 calls/s. A profile had 41% in the kernel, mostly context switches,
+and no function of its own above 1%. One run each: calls of one row reached 1,800/s from Python, and 100,000 offered
+upserts/s were accepted at 46,000/s, without a refused query.
+
+## Checks
+
+- The simulation kept its invariants for 3,000 seeds: 210,129 acknowledged calls, 39,868 of them repetitions, and 661
+  recreated keys. It found each of eight planted bugs within 20 seeds. Those act on the store's responses, so five checks
+  were also deleted from the source, one at a time: the term, both marker checks, the refresh before a refusal, and the
+  marker in the search for the head. Each failed within 20 seeds.
+- `log_segment_fuzzer` ran 6.7 million inputs in 5 minutes without a finding.
+- The tests of the leader, the client and the follower passed three times under TSan. The node's front end was not in them.
+- The limit of 64 MiB first depended on the caller's role alone. Without tokens that raised it for every method, which
+  `test_long_id_lists.py` noticed. Over gRPC it now also depends on the method.
