@@ -1,70 +1,62 @@
-# Merging writes into lists
+# When to compact, and what the log keeps
 
 ## Problem
 
-Nodes hold writes in RAM until a version contains them. A build of 1M `tower` rows took 529 CPU µs per vector: 280 to train the
-lists, 197 to calibrate, and 33 to encode and verify. The goal for a compaction is a tenth of that.
+Nodes hold the writes after a version's base revision in RAM, for every loaded version. Something must advance those
+base revisions, or the RAM and the log grow without limit. The existing rebuild after drift looked like the answer,
+and reading its rules showed four ways in which it is not:
 
-## Joining the rows with the log
+- It replaces only the served version. The standby keeps its base revision, so its writes alone fill the budget.
+- A hold stops it, so a rollback would end in refused writes.
+- It waits for every earlier build, and its version number then makes that build obsolete. A daily build takes hours.
+- The guard against partial exports refuses it once deletes have removed 5% of the rows.
 
-These were compared by arithmetic. Only the last was built.
+## The standby version
 
-| Option | Outcome |
+These options were compared by their consequences. Only the last was built.
+
+| Option | Consequence |
 | --- | --- |
-| Every scan task loads the log | Memory grows with the log, and an export can be ten hours behind it |
-| Join only the ids, and send edits back to the rows | No second copy of the vectors, but every reader of rows would have to apply edits |
-| **Send rows and writes to buckets by a hash of the id** | 2.5 µs per vector, bounded tasks, and one more copy in the store during the build. The later stages read ordinary stored rows, and the same buckets join the old list entries |
+| Unload the standby when it uses too much RAM | No rollback after the first compaction, minutes after a publication |
+| Let the compacted version become the standby | A rollback leads to the same bad build |
+| Compact every loaded version, and put the result in that version's role | Twice the worker time. Chosen |
 
-Training needs rows. When all are deleted, the version keeps its routing data with empty lists. Failing instead would keep the
-deletes in RAM, where they can block the upserts that would end the failure.
+A compaction then changes no role and no row, so it needs none of the rules for holds, order or shrinking. It has one
+rule of its own: it waits for a pending publication, and a later one supersedes it.
 
-## Reusing the lists
+The first design forgot that users name versions. A job that runs `load V` and later `publish V` would have loaded the
+uncompacted V again, or been refused. Those commands now follow V's compactions. A query cannot, since its answer must
+name the requested version, so changed rows alone do not compact a canary.
 
-All figures are single runs of `compaction_benchmark` with three threads on a busy machine, where CPU time varied by about 15%.
-They have 1M `tower` rows, k from 1,000 to 3,000, and 500 unseen queries at k = 2,000. The trained version reads 189.6 lists for a
-recall of 0.912, with 8 entries for each row.
+## Triggers
 
-Lists are full, so a copy of an upserted row evicts a trained one. This table replaces 10% of the rows and keeps the list counts.
+With a write rate r and a compaction that takes T, the old version holds its writes at the start plus rT, and the new
+one rT. When compactions run back to back, the former are rT too. The peak is then 3rT, so starting at a third of the
+budget sustains the highest rate. The first guess of one half allows only rT of a quarter of the budget.
 
-| Entries of an upsert | Candidate lists | Diversity | A full list drops | Recall | Upserted rows |
-| --- | --- | --- | --- | --- | --- |
-| 1.5 times the trained copies | 64 | 0.6 | Random copies, and an upsert's last ones | 0.901 | 0.890 |
-| | | | The same, more often those of rows with many | 0.904 | 0.889 |
-| | | | The farthest copies | 0.903 | 0.883 |
-| | | | Only trained copies, of rows with many | 0.903 | 0.901 |
-| | 128 | | | 0.903 | 0.912 |
-| 1.15 times | 128 | 0.6; 1.0 | | 0.904 | 0.881; 0.886 |
-| | 256 | 0.4; 0.6; 1.0 | | 0.904 | 0.881; 0.887; 0.886 |
+The share of 20% changed rows is a choice, not a measured optimum: it gives five compactions for each turnover. The
+minimum of 10,000 rows keeps a small index from being compacted every few calls.
 
-Two guesses were wrong. Distance is no better than chance as a measure of a trained copy's value. And more copies for upserts cost
-the total almost nothing, since what they gain offsets what they evict. The code uses 1.7 times, 128 candidates and a diversity of 0.8.
+Compacting every version whose writes are older than the retention period was rejected: one delete would rewrite 200
+billion rows every two days. That trigger needs 10,000 calls.
 
-| Change | Gain by itself |
+## Trimming
+
+| Option | Consequence |
 | --- | --- |
-| Only the gate, on the version's stored queries, instead of calibration | 197 µs become 10 to 14 |
-| One factor for the list counts from 300 queries, instead of a repeated gate | 1.4 µs instead of 13 |
-| Precise lists are divided by their old centroids instead of being clustered | `pack` takes 12 µs instead of 28. Their mean squared radius in one partition is 6.28, against 6.30 |
-| Each compaction scales from the calibrated counts | Not measured alone. With the step from 1.5 to 1.7, six compactions of 2% end at 208 lists instead of 222 |
+| Keep the log from the oldest retained version | Unbounded: a stored version never expires if no further build runs |
+| Keep only what loaded versions need | An export that began ten hours ago cannot be built, nor yesterday's version published |
+| Also keep two days for exports, and seven days for a stored version | Chosen |
 
-The stored queries cannot show a topic that is newer than they are. So 100 upserted rows also serve as queries, beside 100 old
-ones, for about 2 µs. A topic with only a few percent of the upserts can still escape that check, and is left to the audit.
+The trimmed revision is in the index record, and durable before any segment is deleted. Loading a version checks it in
+the same compare-and-swap, so a race or a wrong clock can cause a refusal, but no lost write. The times are in the
+record too, because a leader that kept them in memory would trim nothing unless its term lasted two days.
 
-## Result
+A build from files merges the log up to its start instead of leaving that to the nodes. Ten hours of 10,000 upserts/s
+are 360 million rows, which no RAM budget holds.
 
-| Writes since training | CPU µs per vector | Lists | Recall | Upserted rows |
-| --- | --- | --- | --- | --- |
-| 2% replaced | 54 | 191.1 | 0.911 | 0.916 |
-| Six times 2% | 47 to 60 each | 207.7 | 0.912 | 0.908 |
-| 10% replaced | 63 | 207.0 | 0.912 | 0.926 |
-| Twice 10% | 52 | 225.0 | 0.913 | 0.909 |
-| Three times 10%, with 1.5 times the copies: trains again | 615 | 191.7 | 0.913 | 0.913 |
-| 10% new ids: trains again | 762 | 197.8 | 0.912 | 0.912 |
-| `rec`, 600,000 rows, as built | 789 | 99.5 | 0.913 | |
-| The same with 5% replaced | 76 | 103.6 | 0.912 | 0.903 |
+## The audit
 
-A compaction costs 9% to 12% of a build, of which encoding and verifying every list are 40%. Each percent of replaced rows adds
-almost a percent of reads, so the lists are trained again after about a quarter of the rows, and earlier in a growing index.
-The attempt before that costs about 40 µs in vain.
-
-Two things were not tried. Storing the training queries with their routes and the lists' prices would let upserts choose lists as
-trained rows do. Copying the codes of unchanged entries would save most of the encoding.
+Sampled answers have different revisions. Scoring all against the newest rows counts every later write as a miss, which
+looks like drift. One exact search for each revision would multiply the cost. Each changed row instead becomes a few
+states with a range of revisions, and one pass scores each answer against the states that were live at its own.

@@ -65,7 +65,9 @@ def test_omitted_options_follow_the_served_version(cluster, write_export, vector
 
 
 @pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
-def test_id_and_embedding_columns_are_inherited_while_the_input_has_them(cluster, vectors, tmp_path, suffix):
+def test_id_and_embedding_columns_are_inherited_while_the_input_has_them(
+    cluster, vectors, tmp_path, suffix
+):
     def build_and_find_first_row(columns, **options):
         table, path = pa.table(columns), tmp_path / f"items.{suffix}"
         if suffix == "parquet":
@@ -76,7 +78,12 @@ def test_id_and_embedding_columns_are_inherited_while_the_input_has_them(cluster
         return cluster.connect().search(suffix, vectors[0], 1, timeout=60).ids[0]
 
     ids = range(7, 7 + ROW_COUNT)
-    columns = {"id": ids[::-1], "embedding": list(vectors[::-1]), "item": ids, "tower": list(vectors)}
+    columns = {
+        "id": ids[::-1],
+        "embedding": list(vectors[::-1]),
+        "item": ids,
+        "tower": list(vectors),
+    }
     assert build_and_find_first_row(columns, id_column="item", embedding_column="tower") == 7
     assert build_and_find_first_row(columns | {"id": range(ROW_COUNT)}) == 7
     assert build_and_find_first_row({"id": ids, "embedding": list(vectors)}) == 7

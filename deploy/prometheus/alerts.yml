@@ -122,6 +122,37 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has no space for a third version"
 
+  - name: flashvec-writes
+    rules:
+      # A node refuses the queries of an index once it is 10 s behind.
+      - alert: FlashvecWritesLagging
+        expr: max by (index) (flashvec_write_lag_seconds) > 5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node is {{ $value | humanizeDuration }} behind the writes of {{ $labels.index }}"
+
+      - alert: FlashvecWritesStale
+        expr: flashvec_write_stale_versions > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses queries because it cannot follow a write log"
+
+      - alert: FlashvecWriteMemoryNearlyFull
+        expr: flashvec_write_memory_bytes / flashvec_write_memory_budget_bytes > 0.8
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Writes use {{ $value | humanizePercentage }} of their RAM on {{ $labels.instance }}, and are refused at 100%"
+
+      - alert: FlashvecCompactionFailing
+        expr: max by (index) (flashvec_compaction_failed) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Compactions of {{ $labels.index }} fail; see `flashvec versions`"
+
   - name: flashvec-builds
     rules:
       - alert: FlashvecBuildFailed

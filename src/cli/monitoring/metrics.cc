@@ -164,11 +164,37 @@ void AddServedVersionMetrics(const std::string& index, const v1::VersionInfo& ve
                    std::ranges::count_if(shards, lacks_replicas), labels);
 }
 
+// Each is the maximum over the loaded versions.
+void AddWriteMetrics(const v1::IndexInfo& index, const Labels& labels, MetricSet& metrics) {
+  double lag_seconds = 0;
+  uint64_t changed_row_count = 0;
+  bool is_compacting = false;
+  bool has_failed = false;
+  for (const v1::VersionInfo& version : index.versions()) {
+    const v1::VersionWriteInfo& writes = version.writes();
+    if (version.state() == v1::VERSION_STATE_LOADING) continue;
+    lag_seconds = std::max(lag_seconds, writes.lag_seconds());
+    changed_row_count = std::max(changed_row_count, writes.changed_row_count());
+    is_compacting |= writes.compaction_version() != 0;
+    has_failed |= !writes.compaction_error().empty();
+  }
+  metrics.AddValue("write_revision", "The revision of the last write.", index.revision(), labels);
+  metrics.AddValue("write_lag_seconds", "The age of the oldest write that a node lacks.",
+                   lag_seconds, labels);
+  metrics.AddValue("changed_rows", "Rows whose writes await compaction.", changed_row_count,
+                   labels);
+  metrics.AddValue("compaction_running", "1 while a version is being compacted.", is_compacting,
+                   labels);
+  metrics.AddValue("compaction_failed", "1 if the last compaction of a loaded version failed.",
+                   has_failed, labels);
+}
+
 void AddIndexMetrics(const v1::IndexInfo& index, int min_replica_count, MetricSet& metrics) {
   const Labels labels = {{"index", index.name()}};
   metrics.AddValue("publication_held", "1 from a rollback until the release.",
                    index.is_publication_held(), labels);
   metrics.AddValue("denied_ids", "The size of the denylist.", index.denied_id_count(), labels);
+  AddWriteMetrics(index, labels, metrics);
   for (const v1::VersionInfo& version : index.versions()) {
     if (version.state() == v1::VERSION_STATE_SERVING) {
       AddServedVersionMetrics(index.name(), version, min_replica_count, metrics);
@@ -204,6 +230,7 @@ void AddBuildMetrics(const v1::ListBuildsResponse& builds, const v1::ClusterStat
   // A recalibration, reshard or rebuild has no input, and does not replace a failed build's data.
   std::map<std::pair<std::string, std::string>, bool> has_input_build_failed;
   for (const v1::BuildInfo& build : builds.builds()) {
+    if (build.compacted_version() != 0) continue;
     newest_builds[{build.index(), build.model_tag()}] = &build;
     if (build.input().empty()) continue;
     has_input_build_failed[{build.index(), build.model_tag()}] = HasFailed(build, status);

@@ -228,7 +228,10 @@ void BuildManager::CancelCompactions(const std::string& index, uint64_t version)
 }
 
 absl::Status BuildManager::TrimWriteLog(const pb::IndexRecord& index) {
-  if (IsDropped(index)) return logs_->DiscardWritesIfDropped(index.name());
+  if (IsDropped(index)) {
+    RETURN_IF_ERROR(logs_->DiscardWritesIfDropped(index.name()));
+    return logs_->TrimLog(index.name(), /*revision=*/0);
+  }
   ASSIGN_OR_RETURN(const LogRange log, logs_->GetRange(index.name()));
   LogUsage usage = {.head_revision = log.head_revision, .unix_seconds = std::time(nullptr)};
   // A later build finds the new trimmed revision in the index record.
@@ -239,7 +242,8 @@ absl::Status BuildManager::TrimWriteLog(const pb::IndexRecord& index) {
   ASSIGN_OR_RETURN(const uint64_t revision,
                    fleet_->ReleaseWrites(index.name(), index.last_dropped_version(), usage));
   lock.unlock();
-  return revision > log.start_revision ? logs_->TrimLog(index.name(), revision) : absl::OkStatus();
+  // This also deletes the segments that a drop or an interrupted call has left.
+  return logs_->TrimLog(index.name(), revision);
 }
 
 absl::StatusOr<uint64_t> BuildManager::FindEarlierBuild(const v1::StartBuildRequest& request) {

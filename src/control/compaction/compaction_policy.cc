@@ -58,7 +58,7 @@ std::vector<VersionKey> SelectCompactions(const CompactionOptions& options,
   for (const v1::NodeStats& node : nodes) {
     for (const v1::VersionWriteStats& writes : node.version_writes()) {
       const auto candidate = candidates.find({writes.index(), writes.version()});
-      if (candidate != candidates.end() &&
+      if (candidate != candidates.end() && !candidate->second.is_canary &&
           writes.changed_row_count() >= options.min_changed_row_count &&
           static_cast<double>(writes.changed_row_count()) >=
               options.max_changed_share * static_cast<double>(candidate->second.vector_count)) {

@@ -22,6 +22,8 @@ struct CompactionCandidate {
 
   State state = State::kIdle;
   uint64_t vector_count = 0;
+  // Its callers name its version, which a compaction changes.
+  bool is_canary = false;
   // The revisions that the log keeps beyond its retention period for this version.
   uint64_t expired_revision_count = 0;
 };

@@ -62,6 +62,7 @@ TEST_F(CompactionPolicyTest, CompactsForManyChangedRowsOrALongLog) {
   AddVersion(1, 20'000).vector_count = 100'000;
   AddVersion(1).expired_revision_count = 10;
   AddVersion(1).expired_revision_count = 10'000;
+  AddVersion(1, 20'000).is_canary = true;
   EXPECT_THAT(SelectVersions(), ElementsAre(3, 5));
 }
 

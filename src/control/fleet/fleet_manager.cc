@@ -241,18 +241,22 @@ class EtcdFleetManager final : public FleetManager {
     return info;
   }
 
-  absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
+  absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& sent_request,
                                         std::stop_token stop_token) override {
+    const RequestKey key(sent_request);
+    v1::PublishRequest request = sent_request;
+    ASSIGN_OR_RETURN(const pb::IndexRecord index, ReadIndexRecord(request.index()));
+    request.set_version(FollowCompactions(index, request.version()));
     const auto request_publication = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
       ASSIGN_OR_RETURN(
           const VersionComparison comparison,
           CompareWithReplacedVersion(store_, *catalog.indexes.at(request.index()), request));
-      return editor_.EditIndexOnce(
-          request.index(), RequestKey(request),
-          [&](pb::IndexRecord& record) { return RequestPublication(record, request, comparison); });
+      return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
+        return RequestPublication(record, request, comparison);
+      });
     };
     ASSIGN_OR_RETURN(const IndexEntry entry,
-                     CommitRequest(request.index(), RequestKey(request), request_publication));
+                     CommitRequest(request.index(), key, request_publication));
     if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return AcknowledgeIndex(*entry);
     return FinishPublication(*entry, request, stop_token);
   }

@@ -246,6 +246,13 @@ const pb::VersionRecord* FindCorrectedVersion(const pb::IndexRecord& index,
   return index.versions().contains(base_version) ? &index.versions().at(base_version) : nullptr;
 }
 
+uint64_t GetOriginalVersion(const pb::IndexRecord& index, uint64_t version) {
+  const auto entry = index.versions().find(version);
+  const bool is_compaction =
+      entry != index.versions().end() && entry->second.compacted_version() != 0;
+  return is_compaction ? entry->second.original_version() : version;
+}
+
 bool UndoesUnpublish(const pb::IndexRecord& index, uint64_t version) {
   const auto tag = index.unpublished_tags().find(GetSummary(index, version).model_tag());
   return tag != index.unpublished_tags().end() && tag->second.last_served_version() == version;
@@ -314,6 +321,7 @@ void ReplaceCompactedVersion(pb::IndexRecord& index, uint64_t version) {
   if (tag.current_version() == base) tag.set_current_version(version);
   if (tag.previous_version() == base) tag.set_previous_version(version);
   if (tag.canary_version() == base) tag.set_canary_version(version);
+  index.mutable_versions()->at(version).set_has_replaced_compacted_version(true);
   if (index.versions().contains(base)) index.mutable_versions()->at(base).set_was_compacted(true);
   AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_PUBLISHED);
 }
@@ -462,6 +470,7 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
     build_version = GetSummary(index, record.recalibrated_version()).build_version();
   }
   record.mutable_summary()->set_build_version(build_version);
+  record.set_original_version(GetOriginalVersion(index, record.compacted_version()));
   record.set_registration_change_count(index.change_count());
   if (const pb::VersionRecord* base = FindCorrectedVersion(index, record)) {
     record.set_registration_change_count(base->registration_change_count());
@@ -473,6 +482,20 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   (*index.mutable_versions())[version] = std::move(record);
   AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_REGISTERED);
   return absl::OkStatus();
+}
+
+uint64_t FollowCompactions(const pb::IndexRecord& index, uint64_t version) {
+  if (version == 0 ||
+      (index.versions().contains(version) && !index.versions().at(version).was_compacted())) {
+    return version;
+  }
+  const uint64_t original_version = GetOriginalVersion(index, version);
+  for (const auto& [other_version, record] : index.versions()) {
+    if (record.original_version() == original_version && record.has_replaced_compacted_version()) {
+      version = std::max(version, other_version);
+    }
+  }
+  return version;
 }
 
 uint64_t FindReplacedVersion(const pb::IndexRecord& index, std::string_view model_tag) {

@@ -35,6 +35,9 @@ uint64_t GetInputVersion(const pb::VersionRecord& record);
 // was reserved, if record.recalibrated_version() does not exist, or if CheckRecordCapacity does.
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);
 
+// The latest compaction that has replaced `version`, directly or through others; else `version`.
+uint64_t FollowCompactions(const pb::IndexRecord& index, uint64_t version);
+
 // The version whose callers the next version of `model_tag` takes over, or 0: the current one or,
 // for an unpublished default tag, the one that it served last.
 uint64_t FindReplacedVersion(const pb::IndexRecord& index, std::string_view model_tag);

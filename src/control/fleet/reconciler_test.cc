@@ -506,8 +506,9 @@ TEST_F(ReconcilerTest, TheDefaultTagChangesOnlyToAServedAndComparedVersion) {
 TEST_F(ReconcilerTest, ACompactionTakesOverOnlyTheRoleOfItsVersion) {
   PublishVersions(2);
   ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
-  for (const uint64_t version : {1, 2, 3})
+  for (const uint64_t version : {1, 2, 3}) {
     ASSERT_OK(PublishAutomatically(RegisterCompaction(version)));
+  }
   EXPECT_EQ(index_.tags().at("").previous_version(), 4);
   EXPECT_EQ(GetCurrentVersion(), 5);
   EXPECT_EQ(index_.tags().at("").canary_version(), 6);
@@ -557,6 +558,9 @@ TEST_F(ReconcilerTest, CompactionsExpireNoBuild) {
   }
   EXPECT_EQ(index_.tags().at("").previous_version(), 3);
   EXPECT_TRUE(index_.versions().contains(1) && index_.versions().contains(2));
+  RegisterCompaction(GetCurrentVersion());
+  EXPECT_EQ(FollowCompactions(index_, 4), GetCurrentVersion());
+  EXPECT_EQ(FollowCompactions(index_, 3), 3);
   EXPECT_LT(index_.versions_size(), 10);
 }
 
