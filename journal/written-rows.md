@@ -66,3 +66,16 @@ would have the overflow's fault, and interchangeable homes would hold different 
 So a row's id selects its shard, and a query asks every shard. Memory and insertions are divided evenly, also for
 a single new topic. The price is one call to each shard that the coordinator lacks, and 2.5 to 4 times the cells with 8 shards.
 The first 16,384 rows are on every node instead, so that an index with few writes makes no such call.
+
+## Reading while the log is applied
+
+Records and cells are only appended to, and a split copies one page of the directory. A snapshot is therefore a few pointers
+and counts, and its readers need no lock. A row and an update carry their revision.
+
+Nodes apply a call at different speeds, and a client never accepts a lower revision than it has seen. If every node answered from
+its latest revision, the fastest would make the queries of all others wait, for up to the 70 ms of a large call. A query with a short
+timeout therefore gets the snapshot of 200 ms ago, or the first one that reaches its `min_revision`. This follows from the apply times;
+its effect on the tail latency was not measured.
+
+Hidden ids were first looked up one at a time, in each of the two merges. With 20% of the rows replaced, that took 13% of a query's
+CPU time even after prefetching. One batched lookup into a small set takes 6.5%.

@@ -1,5 +1,6 @@
 // The values that updates have given to one attribute since a version was built. They replace the
 // codes in the lists, and the values of rows that were written earlier.
+// See journal/attribute-updates.md.
 #pragma once
 
 #include <array>
