@@ -82,8 +82,9 @@ void EntryFilter::ApplyUpdatedColumn(const Codec& codec, const ColumnFilter& col
     if (key) is_accepted_[index] = column.ContainsKey(*key) ? 1 : 0;
   }
   size_t count = 0;
-  for (size_t i = 0; i < positions_.size(); count += is_accepted_[i++])
+  for (size_t i = 0; i < positions_.size(); count += is_accepted_[i++]) {
     positions_[count] = positions_[i];
+  }
   positions_.resize(count);
 }
 

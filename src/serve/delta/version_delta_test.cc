@@ -108,8 +108,9 @@ class VersionDeltaTest : public testing::TestWithParam<uint64_t> {
 
     std::set<Neighbor> expected_rows;
     for (const auto& [id, row] : model.rows) {
-      if (row.price < 30)
+      if (row.price < 30) {
         expected_rows.insert({ScorePair(GetPairFunction(kL2), query_, row.vector), id});
+      }
     }
     std::vector<Neighbor> results;
     SearchRows(delta, delta.common_rows, delta.revision, kIdCount, results);
