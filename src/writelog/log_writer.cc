@@ -98,8 +98,9 @@ absl::Status LogWriter::CommitCalls(std::span<pb::AppendRequest> calls, const ab
   }
   if (entries.empty()) return absl::OkStatus();
   absl::Status status = CommitSegment(segment, entries);
-  for (int i = 0; i < segment.records_size(); ++i)
+  for (int i = 0; i < segment.records_size(); ++i) {
     segment.mutable_records(i)->Swap(record_sources[i]);
+  }
   return status;
 }
 

@@ -271,8 +271,9 @@ void PollingFollower::ReadAndApply(Subscription& subscription, uint64_t head_rev
   if (!result.ok()) return ApplySegments(subscription, {}, result.status());
   std::vector<std::shared_ptr<const Segment>> segments;
   segments.reserve(result->size());
-  for (Segment& segment : *result)
+  for (Segment& segment : *result) {
     segments.push_back(std::make_shared<Segment>(std::move(segment)));
+  }
   ApplySegments(subscription, segments, absl::OkStatus());
 }
 

@@ -79,8 +79,9 @@ void WriteService::AcceptCall(const Handler& handler, asio::io_context& context,
     pending_bytes_ -= byte_count;
   };
   const std::lock_guard lock(mutex_);
-  if (is_stopped_)
+  if (is_stopped_) {
     return timed_call->call.Fail(absl::UnavailableError("the node is shutting down"));
+  }
   if (pending_bytes_ >= kMaxPendingBytes) {
     return timed_call->call.Fail(absl::UnavailableError(
         absl::StrCat("the node already has ", pending_bytes_, " bytes of unfinished writes")));

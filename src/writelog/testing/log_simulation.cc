@@ -85,8 +85,9 @@ class Simulation {
         return simulation_.CreateObject(key, bytes);
       });
       const PlantedLogBug bug = IsSegmentKey(key) ? simulation_.bug_ : kNone;
-      if (bug == (absl::IsAlreadyExists(status) ? kConflictIsSuccess : kTimeoutIsSuccess))
+      if (bug == (absl::IsAlreadyExists(status) ? kConflictIsSuccess : kTimeoutIsSuccess)) {
         return {};
+      }
       has_just_written_ = status.ok() && IsSegmentKey(key);
       return status;
     }
@@ -280,7 +281,8 @@ class Simulation {
         uint64_t revision = cursor.revision();
         ASSIGN_OR_RETURN(const auto records, cursor.Advance(segment));
         for (const pb::WriteRecord* record : records) {
-          Expect(record->revision() == ++revision && IsCommitted(revision, record->ids(0)),
+          ++revision;
+          Expect(record->revision() == revision && IsCommitted(revision, record->ids(0)),
                  "a reader has received another record than the next committed one");
           ++result_.delivered_count;
         }
