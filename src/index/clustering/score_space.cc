@@ -187,8 +187,9 @@ void ByteScanner::FindBest(const ByteVectors& probes, std::span<const uint32_t> 
     scores.resize(matches.size());
     std::ranges::transform(matches, scores.begin(), &Match::score);
     best.clear();
-    for (const uint32_t i : selector.SelectSmallest(scores, state.best_count))
+    for (const uint32_t i : selector.SelectSmallest(scores, state.best_count)) {
       best.push_back(matches[i]);
+    }
     matches.swap(best);
   };
   const auto prune = [&](ProbeState& state) {

@@ -1,0 +1,114 @@
+# Training routing and contents against each query's need
+
+On two-tower embeddings (`tower`), a query of release 0.4.0 read 185 lists at 1M rows and 954 at 10M, where a third of the
+rows were cold. An offline epoch with exhaustive search took the latter to 231 with exact distances, so most of the growth was
+the loss of [the training](training-reach.md). The goals were 3.0 MB per query on `tower` 10M, 0.70 on `rec` and 0.38 on the preset.
+
+Unless a table says otherwise, a pair is the mean over 2,000 unseen queries of the lists that each needs for recall 0.90 at
+k = 1,000 / 3,000, with exact distances and 256 groups, from one run of `list_training_benchmark`. `tower` has one logged query for
+50 rows, and lists of 300 entries at 1M and 288 at 4M. `rec` has 76,000 and 215.
+
+Two things limit these figures. To save CPU, runs other than those of 0.4.0 and the preset copied only every fourth row, into a
+quarter of the room, and scored those rows; the bias of that was not measured. And the machine had a load of 60 to 150 on 32 cores, so
+few options were isolated, none at 10M, and CPU times are inflated.
+
+## The design
+
+| | 0.4.0 | Now |
+| --- | --- | --- |
+| A query's need | Measured once, at most 400, with 30% of the weight | After every second trial, up to 1,280, with 80% |
+| Its weight | The need to the power 0.7 | The need. Prices are relative to the partition's mean need |
+| A result's value | Rises to the best one | Constant up to the smallest k of the promise |
+| A row's candidates | 64 of the lists that its queries published | The 128 best of all nearby lists, for a point between the row and its mean query, with a penalty for price |
+| Trials | 4, each of a quarter of the rows | 8 from 1M rows, each of an eighth |
+| Routing steps | 2 of 0.4 | 6 that decay, each limited by the readers' ramp width over their variance |
+| A short log | Had little weight | Synthetic queries extend it to the number of stand-ins |
+| Cold rows | Under a fixed demand | Also at most 4% of the demand |
+| Partitions searched | 128 | 256 |
+
+The stages and their messages are otherwise the same, so tasks stay bounded and deterministic.
+
+## Full builds
+
+None has finished yet.
+
+## Options
+
+All of these had twice the logged and synthetic queries that were adopted, six trials, and a cold threshold of a tenth of the mean demand.
+Each indented row changes one thing in the row above it that is not indented.
+
+| `tower` 1M | Lists |
+| --- | --- |
+| 0.4.0, with six times the log | 101.0 / 205.7 |
+| Own needs, constant values, synthesis, ramps from 0.3 to 2.5 needs; published candidates; final cells as in training | 101.8 / 188.5 |
+| - Final cells from the entries, as in 0.4.0 (kept) | 99.9 / 184.1 |
+| - Ramps from 0.1 to 4 | 100.1 / 187.2 |
+| - Needs times 2 instead of 1.1 | 102.3 / 186.5 |
+| - A routing step of 1.0 | 104.3 / 192.3 |
+| - Four times the synthetic and logged queries, and 1,200 for each row | 103.4 / 191.1 |
+| - 160 candidates near a point with 20% of the row, whose price rises by 0.3 instead of 0.7 | 105.7 / 198.4 |
+| - The same without synthesis | 105.6 / 205.4 |
+| 128 such candidates, ramps from 0.15 to 3.5, needs times 1.4, cells from the entries | 98.1 / 184.3 |
+| - A price exponent of 0.7 instead of 0.38 | 105.7 / 200.2 |
+| - A price penalty of 0.05 instead of 0.2 | 101.2 / 190.7 |
+| - 12 copies | 90.9 / 173.3 |
+| The same with 60% of the row (kept) | 96.5 / 178.6 |
+| - The row alone | 99.1 / 180.2 |
+| - 64 candidates | 98.6 / 181.3 |
+| - A price penalty of 0.4 | 98.0 / 179.3 |
+| - 30% of the stand-ins | 98.2 / 180.4 |
+| - Biases trained on each list's gain per read, relative to the index's | 94.9 / 176.5 |
+| - A routing step of 0.7 | 94.0 / 174.9 |
+| - 12 trials, with a price exponent of 0.28 | 91.3 / 170.0 |
+
+| `tower` 4M, five trials | 256 groups | 1,024 groups |
+| --- | --- | --- |
+| Published candidates | 155.5 / 289.2 | 151.8 / 280.5 |
+| 160 candidates with 20% of the row | 150.0 / 286.9 | 146.1 / 277.9 |
+
+| `rec` | Lists |
+| --- | --- |
+| 0.4.0 | 75.3 / 156.4 |
+| As the last unindented row of `tower` 1M | 71.5 / 143.4 |
+| - Trained biases | 74.4 / 148.9 |
+| - 64 near candidates and 48 published ones, for a third more CPU | 68.8 / 139.7 |
+| Eight trials, steps of 0.6, momentum in the prices | 75.8 / 147.1 |
+| Eight trials, limited and decaying steps, the 4% rule (kept) | 69.6 / 139.8 |
+| - 30% of the row | 71.7 / 142.8 |
+| - Price exponents of 0.22, 0.08 and 0.5 | 72.1 / 144.3 |
+
+The preset at 2M rows went from 30.9 / 74.5 to 31.3 / 69.9, and at k = 100 from 10.1 to 13.2. That run had the momentum and the
+low cold threshold, with which it made 40,300 lists instead of 24,200.
+
+A log of 2 queries for 20,000 rows, opposite in direction to the rows, makes 99.9% of the results of similar queries hot, against
+0.04% without a log. That is a unit test. Ratios of 1,000 and 12,500 rows for each query were not measured on the datasets.
+
+## What failed
+
+- **Larger routing steps diverge.** In the unit test with queries unlike the rows, a step of 0.6 took recall from 0.88 to 0.26. With the limit
+  and without decay it was 0.43 or 0.90, depending on an unrelated constant. Under a squared distance a group's score ignored the
+  biases that compensate for its lists' moves. With that corrected it is 0.89 to 0.93, but 0.67 if the largest step is 0.9, so some cause remains.
+- **Momentum in the prices** amplified the noise of about 30 sampled entries for each list. Lists of a unit test were 92.7% full instead of 94.8%.
+- **A lower cold threshold alone** makes hot lists of rows that few queries need, and those outrank better ones. Recall fell from 0.917 to 0.877
+  in the unit test with varying norms. Bounding the cold rows' total demand keeps 0.915.
+- **The published candidates were not the main loss**, which I had expected: at 4M the search of all lists gains 1 to 4%.
+- **Synthetic queries saturate.** Twice the stand-ins gained 3% at k = 3,000, and eight times lost 1% against that. Nearly all CPU is
+  proportional to the queries, so they were halved for the build budget.
+- **Narrow ramps**, as in the offline prototype, gained nothing over wide ones.
+
+## Next steps, by expected gain
+
+1. **Tune at 10M on an idle machine.** Everything above was chosen at 1M to 4M. Count the partitions whose queries exceed
+   `kMaxReceivedBytes`, which silently halves them, and compare 256 with 1,024 groups.
+2. **Make trials cheaper, and run more.** Twelve instead of six gained 5%. Each row scans all queries of its partition again in every
+   trial, and that scan grows with the number of partitions that hold a query's results. Store each row's needs once, or filter the queries
+   by group. Routing the queries took another 20 µs per row and round at 4M, and could rescore the previous route.
+3. **Let prices converge.** After the last trial the demand for a list of `rec` still deviates by 21% on average, or 29% weighted by price, where sampling
+   explains about 14%. Each routing step disturbs it, and a full list drops rows that cannot choose again. Spill in several waves with prices
+   from the remaining room, as the prototype's online prices do.
+4. **More copies where the flash budget allows:** 12 gained 6 to 7% on `tower`. The estimates of task memory depend on the default.
+5. **Candidates for rows with several kinds of query:** 3 to 4% on `rec`. Two or three probes for each row may be cheaper than votes.
+6. **Find neighbors through the previous pass's lists.** This was not tried. A query searches 256 partitions, which is all of them only up to 10M rows,
+   so a larger `tower` loses results. `SampledChoices` already gives the sampled rows of each list, so an owner could add the
+   partitions of the rows in its queries' routes. Those rows must first have been reached by some query.
+7. Not tried either: choosing the primary freely, regrouping the lists after their routing has moved, and starting from the served version.
