@@ -30,10 +30,20 @@ They were compared on the cases of the former tests, not timed.
 | --- | --- |
 | Require `--expected-rows` or a manifest | Exact, but a first build from a plain directory would fail |
 | Only markers, manifests and `-of-N` | Would publish `data_0`, `data_1`, `data_3`, which 0.4.0 refused |
-| **Those, one rule for gaps, and an optional `--expected-rows`** | Chosen |
+| Those, one rule for gaps (a series starts with 0 and 1 or 2, or follows a word such as `part`), and an optional `--expected-rows` | Tried in 66d0848, and wrong in both directions |
+| Decide by the density of the numbers alone | Impossible: `data_{0,1,2,9}` (4 of 10) has lost parts, and the denser `category_{1,2,7}` (3 of 7) has not |
+| **The rules of 0.4.0 for names, and an optional `--expected-rows`** | Chosen |
 
-The gap rule lost its list of key words, its date patterns, its density thresholds and its cases for other names that count from 1, appended jobs, single partitions and hexadecimal
-counters, as did the check of a shard directory with only a marker. Those exports now need `--expected-rows`, like one without its last part.
+The wrong guess behind the single rule was that `--expected-rows` replaces the other rules. It is optional, so a job without it lost rows
+with no error: `data_{1,2,4}`, a gap in one partition or appended job or among hexadecimal names, a shard directory with only `_SUCCESS`, and a file
+that exists only in `_tmp/`. The rule also refused valid inputs: `items-store-{0,1,40}`, `week-1-of-2027` and `c=part-1-of-2`. The tests did not show it,
+because those cases had been deleted with the rules; a review of their diff did. With the cases restored, 9 of 23 tests of `export_checks_test.cc` failed.
+
+Only the word before a number tells a key from a counter, so the list of key words is needed. An unknown word counts as a counter, which costs an
+option and loses no row. The `.crc` file of a missing part needs no rule for part numbers: the rule for checksums refuses it.
+
+Two cases cannot be decided from names. `week-1-of-52` has the form of `items-1-of-52`, and is refused. Spark partitions without task 0 and without a marker
+are either complete or have lost that task; they are built unless a partition directory is empty, and `--expected-rows` detects the loss.
 
 ## Ids that change
 

@@ -331,6 +331,34 @@ def test_export_without_its_last_part_fails_the_expected_row_count(cluster, tmp_
     assert "80 rows in 2 files, but --expected-rows" in error
 
 
+def write_parts(output_directory, names):
+    """Splits VECTORS evenly into one .npy file for each of `names`, and returns the paths."""
+    paths = [output_directory / f"{name}.npy" for name in names]
+    for path, part in zip(paths, np.split(VECTORS, len(paths)), strict=True):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        np.save(path, part)
+    return paths
+
+
+def test_spark_partitions_with_an_empty_first_task_and_no_marker_are_built(cluster, tmp_path):
+    names = ["c=de/part-00001", "c=de/part-00002", "c=us/part-00002"]
+    write_parts(tmp_path, [f"{name}-0a1b2c3d" for name in names])
+    assert cluster.build("spark", tmp_path, **OPTIONS)["vector_count"] == ROW_COUNT
+
+
+def test_spark_partitions_that_lost_task_zero_fail_the_expected_row_count(cluster, tmp_path):
+    names = ["c=us/part-00000", "c=us/part-00001", "c=us/part-00002", "c=is/part-00002"]
+    write_parts(tmp_path, [f"{name}-0a1b2c3d" for name in names])[0].unlink()
+    error = get_refusal(cluster, tmp_path, expected_rows=ROW_COUNT)
+    assert "90 rows in 3 files, but --expected-rows is 120" in error
+
+
+def test_directories_that_are_named_like_shards_need_an_option(cluster, tmp_path):
+    write_parts(tmp_path, ["week-1-of-52/part-0", "week-2-of-52/part-0"])
+    assert "--allow-incomplete-export" in get_refusal(cluster, tmp_path)
+    assert build_and_search_ids(cluster, tmp_path, allow_incomplete_export=True) == ROW_INDICES
+
+
 def test_id_that_an_answer_would_change_is_refused(cluster, tmp_path):
     for text in ("00123", "+123", "123 "):
         path = write_table(tmp_path / "a.parquet", {"id": [text], "v": [VECTORS[0]]})

@@ -91,12 +91,17 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"part-2.npy part-3.npy", "part 1 of"},
       {"v2_emb_0.npy v2_emb_1.npy v2_emb_3.npy", "part 2 of"},
       {"a-2027-01-00000.npy a-2027-01-00001.npy a-2027-01-00003.npy", "part 2 of"},
-      {"emb_2048_00.npy emb_2048_01.npy emb_2048_02.npy emb_2048_04.npy", "part 3 of"},
+      {"emb_2048_01.npy emb_2048_02.npy emb_2048_04.npy", "part 3 of"},
+      {"data_1.npy data_2.npy data_4.npy", "part 3 of"},
+      {"data_0.npy data_1.npy data_40.npy", "part 2 of"},
       {"data_0.npy data_1.npy data_2.npy data_9.npy", "part 3 of"},
       {"part-0.npy part-2.npy part-199.npy", "part 1 of"},
       {"part-00001.npy part-00002.npy", "part 0 of"},
+      {"c=us/part-00001.npy c=is/part-00002.npy", "part 0 of"},
       {"000001_0 000002_0", "part 0 of"},
       {"items-shard-2.npy items-shard-3.npy", "part 1 of"},
+      {"items-00002.npy items-00003.npy", "part 1 of"},
+      {"x=1/part-0.npy x=1/part-2.npy x=2/part-0.npy x=2/part-1.npy", "x=1/part-* is missing"},
       {"000000_0 000002_0", "part 1 of"},
       {"x/0.npy x/1.npy x/2.npy y/0.npy y/2.npy", "y/* is missing"},
       {"x=1/part-00000.npy x=1/.part-00001.npy.crc x=2/part-00001.npy", "x=1/part-00001.npy is"},
@@ -118,8 +123,9 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
 TEST_F(ExportChecksTest, RefusesAFileThatExistsOnlyUnderADerivedName) {
   for (const char* name :
        {".data_0.parquet.Ab3xYz", ".items.npy.qwerty", ".000000_0.Ab3xYz", ".part-00000.Ab3xYz",
-        ".20270108_101500_00007_abcde_f3.Ab3xYz", "b.parquet.6eF0b5dA", "b.parquet.3f9a.partial",
-        ".b.parquet.tmp", ".part-00000.npy.crc"}) {
+        ".20270108_101500_00007_abcde_f3.Ab3xYz", ".~tmp~/part-0.parquet", ".rsync-partial/b.npy",
+        "_tmp/x=1/b.npy", "b.parquet.6eF0b5dA", "b.parquet.3f9a.partial", ".b.parquet.tmp",
+        ".tmp-b.parquet", ".part-00000.npy.crc"}) {
     WriteExport(absl::StrCat("us/000000_0 us/part-00000.npy za/", name, " _SUCCESS"));
     for (const char* pattern : {"export", "export/", "export/*/*", "export/**/*", "ex*"}) {
       EXPECT_THAT(CheckPattern(pattern), IsInvalid(name)) << pattern;
@@ -129,17 +135,24 @@ TEST_F(ExportChecksTest, RefusesAFileThatExistsOnlyUnderADerivedName) {
   WriteExport("items_us.npy .items_za.npy.Ab3xYz users.npy");
   EXPECT_THAT(CheckPattern("export/items*.npy"), IsInvalid("is a temporary file"));
   EXPECT_OK(CheckPattern("export/users*.npy"));
-  WriteExport("a.npy .~tmp~/b.npy _SUCCESS");
-  EXPECT_THAT(CheckPattern("export"), IsInvalid(".~tmp~ is a temporary directory"));
   WriteExport("us.npy us.npy.md5 za.npy.md5");
   EXPECT_THAT(CheckPattern("export"), IsInvalid("za.npy is missing"));
+}
+
+TEST_F(ExportChecksTest, RefusesAMissingPartWhoseSideFileIsNotSelected) {
+  for (const char* name : {"b.npy.tmp", "b.npy._COPYING_", "b.npy.6eF0b5dA"}) {
+    WriteExport(absl::StrCat("a.npy ", name));
+    EXPECT_THAT(CheckPattern("export/*.npy"), IsInvalid("is a temporary file")) << name;
+  }
+  WriteExport("part-0.npy part-1.log part-2.npy");
+  EXPECT_THAT(CheckPattern("export/*.npy"), IsInvalid("part 1 of"));
 }
 
 TEST_F(ExportChecksTest, IgnoresFilesThatAreRenamedOrHiddenOnPurpose) {
   for (const char* name :
        {"_b.npy", ".b.npy", "._b.npy", ".b.npy.old", ".b.jsonl.swp", ".a.npy.Ab3xYz", ".tmp.a.npy",
-        "_old/b.npy", ".tmp/log.txt", ".ipynb_checkpoints/b-checkpoint.jsonl", "_templates/b.jsonl",
-        "._SUCCESS.crc", ".part-00000-0a1b2c3d-c000.snappy.parquet.crc"}) {
+        ".~tmp~/a.npy", "_old/b.npy", ".tmp/log.txt", ".ipynb_checkpoints/b-checkpoint.jsonl",
+        "_templates/b.jsonl", "._SUCCESS.crc", ".part-00000-0a1b2c3d-c000.snappy.parquet.crc"}) {
     WriteExport(absl::StrCat("a.npy ", name));
     EXPECT_EQ(CheckPattern("export"), absl::OkStatus()) << name;
   }
@@ -147,6 +160,25 @@ TEST_F(ExportChecksTest, IgnoresFilesThatAreRenamedOrHiddenOnPurpose) {
   std::filesystem::last_write_time(
       directory_.path() / "export/day=1/.part-00000.npy.crc",
       std::filesystem::file_time_type::clock::now() - std::chrono::hours(24));
+  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, CountsThePartsOfEachAppendedJob) {
+  const std::string first_job =
+      "part-00000-0a1b2c3d.npy part-00001-0a1b2c3d.npy part-00002-0a1b2c3d.npy ";
+  const std::pair<const char*, const char*> second_jobs[] = {
+      {"part-00000-ffee0011.npy part-00002-ffee0011.npy", "part 1 of"},
+      {"part-00001-ffee0011.npy", "part 0 of"},
+      {"part-00000-ffee0011.npy .part-00001-ffee0011.npy.crc _SUCCESS", "ffee0011.npy.crc"},
+      {".part-00000-ffee0011.npy.crc _SUCCESS", "ffee0011.npy.crc"},
+  };
+  for (const auto& [names, message] : second_jobs) {
+    WriteExport(first_job + names);
+    EXPECT_THAT(CheckPattern("export"), IsInvalid(message)) << names;
+  }
+  WriteExport(first_job + "part-00000-ffee0011.npy");
+  EXPECT_OK(CheckPattern("export"));
+  WriteExport("part-00000-0a1b2c3d.npy part-00001-1b2c3d4e.npy part-00000-2c3d4e5f.npy");
   EXPECT_OK(CheckPattern("export"));
 }
 
@@ -246,6 +278,20 @@ TEST_F(ExportChecksTest, RemovesNoPrefixFromARelativePathIntoAnExistingDirectory
   EXPECT_THAT(CheckPattern("export"), IsInvalid("late/part-1.npy is missing"));
 }
 
+TEST_F(ExportChecksTest, RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemIsEmpty) {
+  const auto check_parts = [&](std::initializer_list<std::string_view> names) {
+    const std::string suffix = "-0a1b2c3d-4e5f.c000.snappy.parquet";
+    WriteExport(absl::StrJoin(names, suffix + " ") + suffix);
+    return CheckPattern("export");
+  };
+  EXPECT_OK(check_parts({"c=us/part-00001", "c=us/part-00002", "c=is/part-00002"}));
+  EXPECT_THAT(check_parts({"c=us/part-00001", "c=is/part-00003"}), IsInvalid("part 2 of"));
+  EXPECT_OK(check_parts({"c=us/part-00003", "c=is/part-00008"}));
+  EXPECT_OK(check_parts({"c=us/part-00001", "c=is/part-00002", "c=za/part-00002"}));
+  std::filesystem::create_directory(directory_.path() / "export/c=de");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 0 of"));
+}
+
 TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
   WriteExport("shard-0-of-3/x/a.npy shard-1-of-3/x/a.npy");
   for (const char* pattern : {"export", "export/*/x/*.npy"}) {
@@ -257,8 +303,12 @@ TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
   for (const char* pattern : {"export", "export/shard-[02]-*", "export/shard-1-of-3"}) {
     EXPECT_EQ(CheckPattern(pattern), absl::OkStatus()) << pattern;
   }
-  WriteExport("office_0/a.npy office_1/a.npy office_3/a.npy");
+  WriteExport(
+      "office_0/a.npy office_1/a.npy office_3/a.npy week-1-of-2027/a.npy c=part-1-of-2/a.npy");
   EXPECT_OK(CheckPattern("export"));
+  // These names have the form of items-1-of-52, which is a shard.
+  WriteExport("week-1-of-52/a.npy week-2-of-52/a.npy");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("--allow-incomplete-export"));
 }
 
 TEST_F(ExportChecksTest, CountsDirectoriesOfAnyNameThatStateThePartCount) {
@@ -268,6 +318,29 @@ TEST_F(ExportChecksTest, CountsDirectoriesOfAnyNameThatStateThePartCount) {
         "x=00001-of-00003/a.npy x=00003-of-00003/a.npy"}) {
     WriteExport(files);
     EXPECT_THAT(CheckPattern("export"), IsInvalid("has 2 of 3 parts")) << files;
+  }
+}
+
+TEST_F(ExportChecksTest, RefusesAShardDirectoryWithAMarkerAndNoVectorFile) {
+  for (const char* names : {
+           "shard-1-of-2/a.npy shard-2-of-2/_SUCCESS",
+           "shard-1-of-2/a.npy shard-2-of-2/_SUCCESS shard-2-of-2/stats.json",
+           "shard-1-of-2/x=1/a.npy shard-2-of-2/_SUCCESS shard-2-of-2/logs/worker.log",
+           "shard-0/a.npy shard-1/_SUCCESS",
+           "shard=0/a.npy shard=1/_SUCCESS",
+           "shard_id=0/a.npy shard_id=1/_SUCCESS",
+           "shard-0.parquet/a.npy shard-1.parquet/_SUCCESS",
+           "chunk-0/a.npy chunk-1/_SUCCESS",
+           "rank0/a.npy rank1/_SUCCESS",
+       }) {
+    WriteExport(names);
+    EXPECT_THAT(CheckPattern("export", {"*.json", "*.log"}),
+                IsInvalid("has _SUCCESS but no vector file"))
+        << names;
+  }
+  for (const char* name : {"x=1/_SUCCESS", "stats.json"}) {
+    WriteExport(absl::StrCat("shard-1-of-2/x=1/a.npy shard-2-of-2/", name));
+    EXPECT_THAT(CheckPattern("export", {"*.json", "*.log"}), IsInvalid("has 1 of 2 parts")) << name;
   }
 }
 
@@ -283,7 +356,7 @@ TEST_F(ExportChecksTest, AcceptsEmptyPartFilesEmptyPartitionsAndUnselectedShards
   }
 }
 
-TEST_F(ExportChecksTest, AcceptsHexadecimalPartNumbers) {
+TEST_F(ExportChecksTest, FindsAGapAmongHexadecimalParts) {
   std::vector<std::string> names;
   for (int number = 0; number < 180; ++number) {
     names.push_back(absl::StrFormat("c=us/%08x.parquet", number));
@@ -293,11 +366,17 @@ TEST_F(ExportChecksTest, AcceptsHexadecimalPartNumbers) {
   WriteExport(absl::StrJoin(names, " "));
   EXPECT_OK(CheckPattern("export"));
   EXPECT_OK(CheckPattern("export/c=us/*[0-9].parquet"));
+  for (const std::string stem : {"000000a0", "00000010", "0000000c", "00000000"}) {
+    std::filesystem::remove(directory_.path() / "export/c=us" / (stem + ".parquet"));
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("part " + stem + " of"));
+  }
 }
 
 TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {
   for (const char* names : {
            "category_1.npy category_2.npy category_7.npy",
+           "items-store-0.npy items-store-1.npy items-store-40.npy",
+           "c=us/part-00000.npy c=is/part-00001.npy c=za/part-00137.npy",
            ("c=us/7_000000_000000-0.npy c=us/7_000001_000000-0.npy c=us/7_000002_000000-0.npy "
             "c=is/7_000000_000000-0.npy c=is/7_000002_000000-0.npy"),
            "c=us/rank0.npy c=us/rank1.npy c=us/rank2.npy c=is/rank0.npy c=is/rank2.npy",

@@ -72,15 +72,12 @@ absl::Status CheckPartsAreCommitted(const InputListing& listing) {
 }
 
 absl::Status CheckCommitted(const InputListing& listing) {
-  // Hadoop, Spark, Hive, the S3A committers and Flink keep uncommitted output under these names.
-  static const std::regex kStagingName(
-      R"(_temporary|\.(spark|hive)-staging.*|_(task_)?tmp\..*|__magic.*|\..*\.inprogress.*)");
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
     for (const FileInfo& entry : entries) {
       const std::string name = entry.base_name();
       if (std::string_view id = name; absl::ConsumePrefix(&id, "_started_")) {
         if (!IsOpenTransaction(listing, directory, id)) continue;
-      } else if (!std::regex_match(name, kStagingName)) {
+      } else if (!IsJobStagingName(name)) {
         continue;
       }
       ASSIGN_OR_RETURN(const bool is_obsolete, PrecedesCommit(listing, directory, entry));
@@ -92,31 +89,68 @@ absl::Status CheckCommitted(const InputListing& listing) {
   return absl::OkStatus();
 }
 
-// Whether `entry` is a visible file that is not auxiliary, or a directory that may contain one.
-bool MayHoldData(const InputListing& listing, const FileInfo& entry) {
-  if (IsHidden(entry)) return false;
-  if (!entry.IsDirectory()) return !IsAuxiliaryFileName(entry.base_name());
+// Whether `entry` is a visible file that is named like a vector file or has one of
+// `selected_extensions`, or a directory that may contain one.
+bool MayHoldVectors(const InputListing& listing, const std::set<path>& selected_extensions,
+                    const FileInfo& entry) {
+  if (IsHidden(entry)) return entry.IsDirectory() && IsPartitionDirectory(entry.path());
+  if (const std::string name = entry.base_name(); !entry.IsDirectory()) {
+    return IsVectorFileName(name) ||
+           (!IsAuxiliaryFileName(name) && selected_extensions.contains(path(name).extension()));
+  }
   const auto listed = listing.entries_by_directory().find(entry.path());
   return listed == listing.entries_by_directory().end() ||
-         std::ranges::any_of(listed->second,
-                             [&](const FileInfo& child) { return MayHoldData(listing, child); });
+         std::ranges::any_of(listed->second, [&](const FileInfo& child) {
+           return MayHoldVectors(listing, selected_extensions, child);
+         });
+}
+
+// True of shard=1-of-3 and items-1-of-12, but not of week-1-of-2027 or campaign=top-1-of-3.
+bool IsShardDirectoryName(const std::string& name) {
+  static const std::regex kShardName(
+      R"((^|[-_.])(part|shard|chunk|batch|rank|worker|task|split)[-_.=]?\d+[-_.]?of[-_.]?\d|\d[-_.]?of[-_.]?0\d)",
+      std::regex::icase);
+  // 2048 is a part count more often than a year.
+  static const std::regex kPartCount(R"(\d[-_.]?of[-_.]?(?!(?!2048)(19|20)\d\d(?!\d))\d)");
+  return std::regex_search(name, kShardName) ||
+         (!IsPartitionDirectory(name) && std::regex_search(name, kPartCount));
+}
+
+// An interrupted copy may have only the marker of a shard. Unlike a shard, a partition such as
+// hour=3 is often empty.
+bool IsCommittedShard(const InputListing& listing, const FileInfo& directory) {
+  static const std::regex kNumberedShardName(
+      R"((^|[-_.])(part|shard|chunk|rank)(_?id)?[-_.=]?\d+(\.[a-z]+)?$)", std::regex::icase);
+  const std::string name = directory.base_name();
+  return listing.FindEntry(path(directory.path()) / kSuccessMarker) != nullptr &&
+         (IsShardDirectoryName(name) || std::regex_search(name, kNumberedShardName));
 }
 
 absl::Status CheckPartNumbers(const InputListing& listing) {
   // The selected files and their ancestors.
   std::set<path> selected_paths;
+  std::set<path> selected_extensions;
   for (path entry : listing.selected_paths()) {
+    selected_extensions.insert(entry.extension());
     while (selected_paths.insert(entry).second) entry = entry.parent_path();
   }
   std::vector<PartFile> files;
+  bool has_empty_partition = false;
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
+    has_empty_partition |= entries.empty() && IsPartitionDirectory(directory);
     std::optional<arrow::fs::TimePoint> commit_time;
     for (const path& job_directory : GetJobDirectories(directory)) {
       const FileInfo* marker = listing.FindEntry(job_directory / kSuccessMarker);
       if (marker != nullptr && commit_time < marker->mtime()) commit_time = marker->mtime();
     }
     for (const FileInfo& entry : entries) {
-      if (!MayHoldData(listing, entry)) continue;
+      if (!MayHoldVectors(listing, selected_extensions, entry)) {
+        if (!selected_paths.contains(directory) || !IsCommittedShard(listing, entry)) continue;
+        return MakeIncompleteError(absl::StrCat(
+            entry.path(), " has ", kSuccessMarker,
+            " but no vector file, so the shard is either empty or not completely copied"));
+      }
+      if (entry.IsDirectory() && !IsShardDirectoryName(entry.base_name())) continue;
       files.push_back({.directory = directory,
                        .name = entry.base_name(),
                        .is_selected = selected_paths.contains(entry.path()),
@@ -124,7 +158,7 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
                        .is_directory = entry.IsDirectory()});
     }
   }
-  const std::optional<std::string> description = FindMissingPart(files);
+  const std::optional<std::string> description = FindMissingPart(files, has_empty_partition);
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }
 

@@ -5,6 +5,7 @@
 #include <regex>
 #include <set>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 
 #include "dataset/export_manifest.h"
@@ -18,6 +19,13 @@ using arrow::fs::FileInfo;
 using arrow::fs::TimePoint;
 using std::filesystem::path;
 using Description = std::optional<std::string>;
+
+bool HasHiddenTemporaryName(const FileInfo& entry) {
+  static const std::regex kTemporaryWord(
+      "[^a-z](te?mp|temporary|partial|incomplete|inprogress|staging|azdownload)(?![a-z])",
+      std::regex::icase);
+  return IsHidden(entry) && std::regex_search(entry.base_name(), kTemporaryWord);
+}
 
 std::string GetExtension(const path& name) {
   return HasExtension(name.native()) ? name.extension() : "";
@@ -107,26 +115,53 @@ class MissingFileFinder {
     if (record == nullptr || record->mtime() < entry.mtime()) record = &entry;
   }
 
+  // Whether `file` is missing, and so is each name that follows a separator in its name.
+  bool AreAllSuffixesMissing(const path& file) const {
+    const std::string name = file.filename();
+    bool is_missing = false;
+    for (size_t start = 1; start < name.size(); ++start) {
+      if (absl::ascii_isalnum(name[start - 1])) continue;
+      const path original = file.parent_path() / name.substr(start);
+      if (listing_.FindEntry(original) != nullptr) return false;
+      is_missing |= HasExtension(original.native()) && IsMissing(original);
+    }
+    return is_missing;
+  }
+
   Description InspectName(const FileInfo& entry) {
     static const std::regex kChecksumName(R"(\.?(.+)\.(crc|md5|sha256))");
-    // rsync appends six random characters.
-    static const std::regex kTemporaryName(R"(\.(.+)\.(tmp|[[:alnum:]]{6}))");
+    // rsync appends 6 random characters to a hidden name, and the AWS CLI 8 hexadecimal digits.
+    static const std::regex kTemporaryName(
+        R"(\.(.+)\.[[:alnum:]]{6}|\.?(.+)\.(?:te?mp|part|partial|_COPYING_|(?!\d+$)[[:xdigit:]]{8}))");
     const std::string name = entry.base_name();
     const path directory = path(entry.path()).parent_path();
     if (std::smatch match; std::regex_match(name, match, kChecksumName)) {
       AddRecord(directory / match.str(1), entry);
-    } else if (std::regex_match(name, match, kTemporaryName) &&
-               IsMissing(directory / match.str(1))) {
+    } else if ((std::regex_match(name, match, kTemporaryName) &&
+                IsMissing(directory / match.format("$1$2"))) ||
+               (HasHiddenTemporaryName(entry) && AreAllSuffixesMissing(entry.path()))) {
       return entry.path() + " is a temporary file";
     }
     return std::nullopt;
   }
 
-  // rsync removes these directories when it has finished.
-  static Description InspectDirectory(const FileInfo& directory) {
-    const std::string name = directory.base_name();
-    if (name != ".~tmp~" && name != ".rsync-partial") return std::nullopt;
-    return directory.path() + " is a temporary directory";
+  absl::StatusOr<Description> InspectDirectory(const FileInfo& directory) const {
+    if (!HasHiddenTemporaryName(directory)) return std::nullopt;
+    const path parent = path(directory.path()).parent_path();
+    // A directory outside the input may be large or unreadable.
+    if (selected_paths_.empty() || !IsInInput(parent / selected_paths_.begin()->filename())) {
+      return std::nullopt;
+    }
+    const auto files = listing_.ListRecursively(directory.path());
+    if (IsAccessDenied(files.status())) return std::nullopt;
+    RETURN_IF_ERROR(files.status());
+    for (const FileInfo& file : *files) {
+      if (file.IsFile() &&
+          IsMissing(parent / path(file.path()).lexically_relative(directory.path()))) {
+        return file.path() + " is a temporary file";
+      }
+    }
+    return std::nullopt;
   }
 
   const InputListing& listing_;
@@ -143,10 +178,17 @@ class MissingFileFinder {
 
 }  // namespace
 
+bool IsJobStagingName(const std::string& name) {
+  static const std::regex kStagingName(
+      R"(_temporary|\.(spark|hive)-staging.*|_(task_)?tmp\..*|__magic.*|\..*\.inprogress.*)");
+  return std::regex_match(name, kStagingName);
+}
+
 absl::StatusOr<Description> FindMissingFile(const InputListing& listing) {
   MissingFileFinder finder(listing);
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
     for (const FileInfo& entry : entries) {
+      if (IsJobStagingName(entry.base_name())) continue;
       ASSIGN_OR_RETURN(Description description, finder.InspectEntry(entry));
       if (description) return description;
     }

@@ -7,7 +7,7 @@
 
 namespace flashvec {
 
-// A visible file, or a directory with one, beside the files of the input.
+// A vector file, or a directory with one, beside the files of the input.
 struct PartFile {
   std::string directory;
   std::string name;
@@ -20,9 +20,10 @@ struct PartFile {
   bool is_directory = false;
 };
 
-// Describes a part that is missing from a series with a selected file. A series is named like
-// a-1-of-3, starts with 0 and 1 or 2, or is named like part-2 or shard-2 and has two numbers
-// below 10.
-std::optional<std::string> FindMissingPart(std::span<const PartFile> files);
+// Describes a part that is missing from a series with a selected file. The names of a series state
+// the part count, as in a-1-of-3, or have a counter from 0 or 1 that is neither a date nor a key.
+// `has_empty_partition` is true if a partition directory has no entries, as after a failed commit.
+std::optional<std::string> FindMissingPart(std::span<const PartFile> files,
+                                           bool has_empty_partition = false);
 
 }  // namespace flashvec
