@@ -34,6 +34,23 @@ absl::Status FormatError(const absl::FormatSpec<Arguments...>& format,
   return absl::InvalidArgumentError(absl::StrFormat(format, arguments...));
 }
 
+std::string FormatId(const v1::WriteRequest& request, uint64_t id) {
+  return request.has_signed_ids() ? std::to_string(static_cast<int64_t>(id)) : std::to_string(id);
+}
+
+// An answer has one id type, so an id of the other type would change itself or the existing ones.
+absl::Status CheckIdType(const v1::WriteRequest& request, const pb::VersionManifest& manifest) {
+  if (request.has_signed_ids() == manifest.has_signed_ids()) return absl::OkStatus();
+  const auto id =
+      std::ranges::find_if(request.ids(), [](uint64_t value) { return value > INT64_MAX; });
+  if (id == request.ids().end()) return absl::OkStatus();
+  return FormatError(
+      "row %d, ids: id %s is outside the range of the index's %s 64-bit ids, which are signed "
+      "only if the input of its build had a negative id",
+      id - request.ids().begin(), FormatId(request, *id),
+      manifest.has_signed_ids() ? "signed" : "unsigned");
+}
+
 absl::Status CheckIds(const v1::WriteRequest& request) {
   if (request.ids().empty() || std::cmp_greater(request.ids_size(), kMaxWriteRowCount)) {
     return FormatError("ids has %d rows; a call takes 1 to %d", request.ids_size(),
@@ -45,10 +62,8 @@ absl::Status CheckIds(const v1::WriteRequest& request) {
     const uint64_t id = request.ids(row);
     const auto [entry, is_new] = rows.try_emplace(id, row);
     if (is_new) continue;
-    return FormatError(
-        "row %d, ids: id %s is repeated from row %d", row,
-        request.has_signed_ids() ? std::to_string(static_cast<int64_t>(id)) : std::to_string(id),
-        entry->second);
+    return FormatError("row %d, ids: id %s is repeated from row %d", row, FormatId(request, id),
+                       entry->second);
   }
   return absl::OkStatus();
 }
@@ -221,6 +236,7 @@ absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::Wr
   pb::WriteRecord& record = *result.mutable_record();
   record.set_kind(kind);
   if (kind == pb::WRITE_KIND_UPSERT) {
+    RETURN_IF_ERROR(CheckIdType(request, manifest));
     RETURN_IF_ERROR(CheckVectors(request, manifest));
     record.set_model_tag(manifest.model_tag());
     record.set_dimension(request.dimension());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/planning/build_layout.h"
@@ -90,6 +91,27 @@ void EncodeWrite(uint64_t revision, const RowWrite& write, std::string& payload)
   AppendVarint(write.column_mask, payload);
   payload += write.tuple;
   GetWriteFormat(write.kind, write.vector.size()).Append(write.id, write.vector, payload);
+}
+
+// An export may be newer than `record`, an upsert, and have a vector or attributes that it lacks.
+// The replay keeps those: it sets only what `record` contains, and cancels an earlier delete.
+absl::Status ReplayUpsertOnExport(const pb::WriteRecord& record, const WriteSchema& schema,
+                                  const ProjectedWrite& write,
+                                  absl::FunctionRef<absl::Status(const RowWrite&)> consume) {
+  if (write.kind != pb::WRITE_KIND_UPSERT) {
+    const ProjectedWrite live_ids{.ids = {record.ids().begin(), record.ids().end()}};
+    RETURN_IF_ERROR(ForEachRowWrite(live_ids, schema.attributes.size(), consume));
+  }
+  uint32_t column_mask = 0;
+  for (const uint32_t column : write.columns) {
+    if (std::ranges::count(record.attribute_names(), schema.attributes[column].name) > 0) {
+      column_mask |= 1U << column;
+    }
+  }
+  return ForEachRowWrite(write, schema.attributes.size(), [&](RowWrite row_write) {
+    row_write.column_mask = column_mask;
+    return consume(row_write);
+  });
 }
 
 absl::StatusOr<WriteOverlay> ReadBucketWrites(TaskContext& context, uint32_t bucket) {
@@ -177,13 +199,14 @@ absl::StatusOr<VectorBatch> DecodeRoutedRows(const TaskContext& context, std::st
 }
 
 absl::Status MergeBucket(TaskContext& context, uint32_t bucket) {
-  ASSIGN_OR_RETURN(const WriteOverlay overlay, ReadBucketWrites(context, bucket));
+  ASSIGN_OR_RETURN(WriteOverlay overlay, ReadBucketWrites(context, bucket));
   ShuffleWriter retained_rows(context, pb::BLOB_RETAINED_ROWS);
   InputRowById input_row_by_id;
   const auto merge_segment = [&](const pb::Blob&, const std::string& segment) {
     ASSIGN_OR_RETURN(VectorBatch rows, DecodeRoutedRows(context, segment, input_row_by_id));
     AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_received_row_digest(),
                     rows.attribute_tuples);
+    overlay.InheritUnsetAttributes(rows);
     overlay.ApplyTo(rows);
     return WriteLiveRows(rows, bucket, retained_rows, context);
   };
@@ -316,11 +339,14 @@ absl::Status RunRouteWritesTask(TaskContext& context) {
     if (!std::ranges::all_of(write.vectors, fits_element_type)) {
       summary.mutable_layout()->set_element_type(static_cast<uint32_t>(ElementType::kFloat32));
     }
-    return ForEachRowWrite(write, schema.attributes.size(), [&](const RowWrite& row_write) {
+    const auto route_write = [&](const RowWrite& row_write) {
       EncodeWrite(write.revision, row_write, payload);
       AddToDigest(HashBytes(payload), *summary.mutable_sent_row_digest());
       return writer.Add(GetMergeBucket(row_write.id, layout.merge_bucket_count()), payload);
-    });
+    };
+    return record.kind() == pb::WRITE_KIND_UPSERT && !spec.has_rebuilt_manifest()
+               ? ReplayUpsertOnExport(record, schema, write, route_write)
+               : ForEachRowWrite(write, schema.attributes.size(), route_write);
   };
   RETURN_IF_ERROR(ReadLogRecords(context.store(), spec.index(), spec.input_revision(),
                                  spec.base_revision(), route_record));

@@ -62,6 +62,13 @@ absl::StatusOr<WriteOverlay> WriteOverlay::Read(ObjectStore& store,
 }
 
 void WriteOverlay::AddWrite(const RowWrite& write) {
+  if (write.kind == pb::WRITE_KIND_NONE) {
+    const auto deleted = entries_.find(write.id);
+    if (deleted != entries_.end() && deleted->second.kind == pb::WRITE_KIND_DELETE) {
+      entries_.erase(deleted);
+    }
+    return;
+  }
   Entry& entry = entries_[write.id];
   if (write.kind == pb::WRITE_KIND_UPDATE && entry.kind != pb::WRITE_KIND_NONE) {
     entry.tuple = ReplaceKeys(entry.tuple, write.tuple, write.column_mask);
@@ -70,6 +77,15 @@ void WriteOverlay::AddWrite(const RowWrite& write) {
   }
   entry = {write.kind, write.column_mask, std::string(write.tuple)};
   if (dimension_ > 0) entry.vector.assign(write.vector.begin(), write.vector.end());
+}
+
+void WriteOverlay::InheritUnsetAttributes(const VectorBatch& rows) {
+  for (size_t row = 0; row < rows.attribute_tuples.size(); ++row) {
+    const auto upsert = entries_.find(rows.ids[row]);
+    if (upsert == entries_.end() || upsert->second.kind != pb::WRITE_KIND_UPSERT) continue;
+    Entry& entry = upsert->second;
+    entry.tuple = ReplaceKeys(rows.attribute_tuples[row], entry.tuple, entry.column_mask);
+  }
 }
 
 bool WriteOverlay::IsHidden(uint64_t id) const {

@@ -20,6 +20,7 @@ namespace flashvec {
 
 // What one call does to one id.
 struct RowWrite {
+  // WRITE_KIND_NONE states that the id is live again, and cancels an earlier delete.
   pb::WriteKind kind = pb::WRITE_KIND_NONE;
   uint64_t id = 0;
   // Bit i is set if the write sets attribute i.
@@ -46,6 +47,9 @@ class WriteOverlay {
 
   // The writes of one id must be added in the order of their revisions.
   void AddWrite(const RowWrite& write);
+
+  // Gives each upserted row the attributes of its id in `rows` that no write has set.
+  void InheritUnsetAttributes(const VectorBatch& rows);
 
   // Whether an earlier row with `id` has been deleted or replaced.
   bool IsHidden(uint64_t id) const;
