@@ -137,8 +137,9 @@ absl::Status ReadRows(const TaskContext& context, const pb::AnswerSample& sample
                       const RowHistory& history,
                       absl::FunctionRef<void(const InputBatch&)> consume_unchanged,
                       absl::FunctionRef<void(const RowStates&)> consume_changed) {
-  if (!context.input().has_snapshot())
+  if (!context.input().has_snapshot()) {
     return ReadWrittenRows(context, sample, history, consume_changed);
+  }
   const auto add_batch = [&](const InputBatch& batch) {
     consume_unchanged(batch);
     RowStates rows{Matrix(0, batch.canonical_vectors.dimension())};

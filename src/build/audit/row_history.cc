@@ -27,7 +27,7 @@ RowHistory::RowHistory(const pb::AnswerSample& sample) : column_count_(sample.at
   for (const pb::RowChanges& write : sample.changes()) {
     std::string_view keys = write.tuples();
     for (const uint64_t id : write.ids()) {
-      changes_by_id_[id].push_back({&write, keys.data()});
+      changes_by_id_[id].push_back({&write, keys});
       for (int column = 0; column < write.columns_size(); ++column) ConsumeKey(keys);
     }
   }
@@ -59,8 +59,7 @@ void RowHistory::AppendStates(RowState state, std::span<const float> vector,
 }
 
 std::string RowHistory::ApplyUpdate(const Change& change, std::string_view tuple) const {
-  const std::string_view all_keys = change.write->tuples();
-  std::string_view keys = all_keys.substr(change.keys - all_keys.data());
+  std::string_view keys = change.keys;
   std::string updated_tuple;
   for (uint32_t column = 0; column < column_count_; ++column) {
     std::string_view key = ConsumeKey(tuple);

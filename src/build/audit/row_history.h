@@ -51,7 +51,7 @@ class RowHistory {
   struct Change {
     const pb::RowChanges* write = nullptr;
     // Begins with the row's keys in `write`.
-    const char* keys = nullptr;
+    std::string_view keys;
   };
 
   std::string ApplyUpdate(const Change& change, std::string_view tuple) const;
