@@ -69,6 +69,18 @@ def index(cluster, directory):
     return build_index(cluster, directory, f"items{len(cluster.get_status()['indexes'])}")
 
 
+@pytest.fixture
+def signed_index(cluster, directory, tmp_path_factory):
+    """Like `index`, but built with a negative id, which is then deleted."""
+    table = pq.read_table(directory / "items.parquet")
+    negative_row = table.slice(0, 1).set_column(0, "id", pa.array([-9]))
+    signed_directory = tmp_path_factory.mktemp("signed")
+    pq.write_table(pa.concat_tables([table, negative_row]), signed_directory / "items.parquet")
+    index = build_index(cluster, signed_directory, signed_directory.name)
+    cluster.connect().delete(index, [-9])
+    return index
+
+
 def list_ids(client, index, **conditions):
     result = client.search(index, np.ones(DIMENSION), MAX_K, filter=conditions, timeout=60)
     return sorted(result.ids.tolist())
@@ -80,7 +92,8 @@ def list_current_ids(cluster, index, **conditions):
     return list_ids(client, index, **conditions)
 
 
-def test_client_sees_each_of_its_writes_at_once(cluster, index):
+def test_client_sees_each_of_its_writes_at_once(cluster, signed_index):
+    index = signed_index
     client = cluster.connect()
     attributes = pa.table({"price": [7, None, 9], "country": ["de", "mx", None]})
     revisions = [client.upsert(index, [5, -2, 2**40], draw_vectors(3), attributes)]
@@ -154,7 +167,8 @@ def test_client_continues_on_a_recreated_index(cluster, directory, index):
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "jsonl"])
-def test_commands_write_tables(cluster, directory, index, tmp_path, suffix):
+def test_commands_write_tables(cluster, directory, signed_index, tmp_path, suffix):
+    index = signed_index
     write_table(tmp_path / f"new/country=de/0.{suffix}", [2000, -1], price=[7, None])
     write_table(tmp_path / f"new/country=007/0.{suffix}", [3], active=[False])
     assert cluster.run_json("upsert", index, input=tmp_path / "new")["call_count"] == 1
@@ -173,7 +187,8 @@ def test_commands_write_tables(cluster, directory, index, tmp_path, suffix):
     assert (sorted(row["ids"]), row["revision"]) == ([*range(1, ROW_COUNT), 2000], revision)
 
 
-def test_upsert_of_a_matrix_needs_explicit_ids(cluster, index, tmp_path):
+def test_upsert_of_a_matrix_needs_explicit_ids(cluster, signed_index, tmp_path):
+    index = signed_index
     vectors = draw_vectors(2)
     np.save(tmp_path / "vectors.npy", vectors)
     assert "--row-index-ids" in cluster.run_failing("upsert", index, input=tmp_path)
