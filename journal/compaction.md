@@ -34,8 +34,19 @@ With a write rate r and a compaction that takes T, the old version holds its wri
 one rT. When compactions run back to back, the former are rT too. The peak is then 3rT, so starting at a third of the
 budget sustains the highest rate. The first guess of one half allows only rT of a quarter of the budget.
 
-The share of 20% changed rows is a choice, not a measured optimum: it gives five compactions for each turnover. The
-minimum of 10,000 rows keeps a small index from being compacted every few calls.
+The first guess for the share of changed rows was 20%. At that share the compaction trained new lists, and so cost
+a whole build. The default is therefore 10%:
+
+| Replaced rows of 100,000 `tower` rows, k = 100 | Worker CPU | Trained new lists |
+| --- | --- | --- |
+| The build | 40 s and 46 s | |
+| 5% | 8 s | No |
+| 11% more | 9 s | No |
+| 20% | 40 s | Yes |
+
+These are single runs of `bench --upserts` against one node and two workers on shared cores. They refused none of
+7,982 queries. In the run with 5%, the writes' RAM fell from 6.6 MB to 1.0 MB, and the log from 12 MB to 2 MB.
+The minimum of 10,000 rows keeps a small index from being compacted every few calls.
 
 Compacting every version whose writes are older than the retention period was rejected: one delete would rewrite 200
 billion rows every two days. That trigger needs 10,000 calls.

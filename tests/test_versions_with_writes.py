@@ -23,6 +23,7 @@ SETTINGS = {
     "controller.garbage_collection_interval_s": 0.3,
     "controller.leader_ttl_s": 2,
     "controller.compaction_min_changed_rows": 1,
+    "controller.compaction_changed_share": 0.25,
 }
 
 

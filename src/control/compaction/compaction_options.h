@@ -8,7 +8,7 @@ namespace flashvec {
 struct CompactionOptions {
   bool is_enabled = true;
   // A version is compacted once writes have changed this share of its rows, and this many.
-  double max_changed_share = 0.2;
+  double max_changed_share = 0.1;
   uint64_t min_changed_row_count = 10'000;
 };
 

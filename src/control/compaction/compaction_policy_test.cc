@@ -58,8 +58,8 @@ TEST_F(CompactionPolicyTest, AFailingCompactionReducesTheBudgetOfTheOthers) {
 
 TEST_F(CompactionPolicyTest, CompactsForManyChangedRowsOrALongLog) {
   AddVersion(1, 9'999).vector_count = 100;
-  AddVersion(1, 19'999).vector_count = 100'000;
-  AddVersion(1, 20'000).vector_count = 100'000;
+  AddVersion(1, 19'999).vector_count = 200'000;
+  AddVersion(1, 20'000).vector_count = 200'000;
   AddVersion(1).expired_revision_count = 10;
   AddVersion(1).expired_revision_count = 10'000;
   AddVersion(1, 20'000).is_canary = true;
