@@ -32,7 +32,7 @@ constexpr size_t kMaxListCount = 3000;
 
 struct Arguments {
   std::string dataset_directory;
-  ClusteringOptions options = {.min_k = 1000};
+  ClusteringOptions options;
   uint64_t logged_query_count = 0;
   size_t thread_count = 1;
 };

@@ -114,7 +114,7 @@ absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
 }
 
 ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec) {
-  ClusteringOptions options{.metric = spec.metric(), .min_k = spec.promise().min_k()};
+  ClusteringOptions options{.metric = spec.metric()};
   if (spec.copies() > 0) options.copies = spec.copies();
   return options;
 }

@@ -18,8 +18,6 @@ struct ClusteringOptions {
   // One row in this many is sampled, and one stands in for a query. The lists are trained for up to
   // about 125 times as many results. Even.
   uint32_t sample_stride = 24;
-  // The smallest k that queries ask for. Their results up to this rank count equally.
-  uint32_t min_k = 1;
 };
 
 // One message for each of some partitions. A function that takes one says which it needs.

@@ -124,7 +124,7 @@ class CopyChooser {
         inputs_(inputs),
         proposals_(proposals),
         space_(metric, inputs.model.center()),
-        demand_(space_, inputs.queries, inputs.model.max_result_depth()),
+        demand_(space_, inputs.queries),
         lists_(space_, ListPartitions(inputs.neighbors), inputs.states),
         statistics_(ComputeQueryStatistics(inputs.queries)),
         prices_(ListPrices(inputs, statistics_.difficulty)),

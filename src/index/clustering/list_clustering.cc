@@ -132,7 +132,7 @@ std::vector<double> MeasureDemands(Metric metric, const pb::ListModel& model, Ma
                                    const ReceivedQueries& queries) {
   const ScoreSpace space(metric, model.center());
   std::vector<double> demands(vectors.row_count());
-  RowDemand(space, queries, model.max_result_depth())
+  RowDemand(space, queries)
       .ForEachRow(vectors, [&](size_t row, std::span<const RowDemand::Need> needs) {
         demands[row] = SumWeights(needs);
       });
@@ -231,7 +231,6 @@ ClusteredPartition ClusterPartition(const ClusteringOptions& options, const Part
   auto& [model, state] = result;
   model.set_partition(partition);
   model.set_max_centroid_norm(tree.max_norm());
-  model.set_max_result_depth(GetMaxResultDepth(options));
   const std::vector<float> center = ComputeCenter(vectors);
   model.mutable_center()->Assign(center.begin(), center.end());
   // The stand-ins alone have a mean demand of 1, unless their owners had too many.

@@ -5,8 +5,6 @@
 #include <numeric>
 #include <utility>
 
-#include "index/clustering/row_demand.h"
-
 namespace flashvec {
 namespace {
 
@@ -47,7 +45,6 @@ bool IsConsistent(const pb::ListState& state) {
 bool IsConsistent(const pb::ListModel& model, int dimension) {
   const int64_t list_count = SumCounts(model.group_sizes());
   return model.center_size() == dimension && model.hot_list_count() <= list_count &&
-         model.max_result_depth() > 0 && model.max_result_depth() <= kMaxResultDepth &&
          list_count <= model.primary_lists_size() &&
          AreAllBelow(model.primary_lists(), list_count) &&
          AreAllBelow(model.needed_rows(), model.primary_lists_size());

@@ -7,45 +7,36 @@
 namespace flashvec {
 namespace {
 
-// Keeps a slope in the value of results even if the smallest k is beyond the ramp.
-constexpr float kMinResultDepth = 0.3F;
-
-// Scores grow with the logarithm of the rank.
+// The depth is 0 at the end of a result ramp and 1 at its start. Scores grow with the logarithm of
+// the rank.
 float GetResultDepth(double sampled_rank) {
   return PortableLog2(kResultRampEnd / sampled_rank) /
          PortableLog2(static_cast<double>(kResultRampEnd) / kResultRampStart);
 }
 
 // The best results count most, since a query with a small k needs them in its first few lists.
-float GetResultValue(float depth, float max_depth) {
-  depth = std::min(depth, max_depth);
+float GetResultValue(float depth) {
+  depth = std::min(depth, 1.5F);
   return depth * (1 + depth * depth * depth);
 }
 
 // Returns the factor that gives the results in a ramp the mean value of a linear one, 1/2.
-float GetValueScale(float max_depth) {
+float GetValueScale() {
   float sum = 0;
   for (size_t rank = 1; rank <= kResultRampEnd; ++rank) {
-    sum += GetResultValue(GetResultDepth(rank), max_depth);
+    sum += GetResultValue(GetResultDepth(rank));
   }
   return kResultRampEnd / (2 * sum);
 }
 
 }  // namespace
 
-float GetMaxResultDepth(const ClusteringOptions& options) {
-  return std::clamp(GetResultDepth(std::max<double>(1, options.min_k) / options.sample_stride),
-                    kMinResultDepth, kMaxResultDepth);
-}
-
 float GetRampSlope(const pb::ScoreRamps& ramps, size_t index) {
   return -1 / std::max(ramps.ends(index) - ramps.starts(index), 1e-30F);
 }
 
-RowDemand::RowDemand(const ScoreSpace& space, const ReceivedQueries& received,
-                     float max_result_depth)
-    : space_(space), max_result_depth_(max_result_depth) {
-  const float weight_scale = received.stride() * GetValueScale(max_result_depth);
+RowDemand::RowDemand(const ScoreSpace& space, const ReceivedQueries& received) : space_(space) {
+  const float weight_scale = received.stride() * GetValueScale();
   for (const auto& [owner, subset] : received.subsets()) {
     const pb::TrainingQueries& source = subset.queries();
     for (int index = 0; index < source.weights_size(); ++index) {
@@ -71,8 +62,7 @@ void RowDemand::ForEachRow(MatrixView rows,
         needs.resize(matches.size());
         std::ranges::transform(matches, needs.begin(), [&](const Match& match) {
           const Query& query = queries_[match.index];
-          return Need{match.index, query.weight * GetResultValue(match.score * query.result_slope,
-                                                                 max_result_depth_)};
+          return Need{match.index, query.weight * GetResultValue(match.score * query.result_slope)};
         });
         visit(row, needs);
       });

@@ -18,11 +18,6 @@ namespace flashvec {
 // wide ramp covers a range of k, and smooths the demand for the sake of unseen queries.
 inline constexpr size_t kResultRampStart = 5;
 inline constexpr size_t kResultRampEnd = 192;
-// The depth of a result is 0 at the end of its query's ramp and 1 at the start.
-inline constexpr float kMaxResultDepth = 1.5F;
-
-// The depth beyond which a result is needed for every k, and so gains no further value.
-float GetMaxResultDepth(const ClusteringOptions& options);
 
 // The factor that turns a score minus the end of the ramp at `index` into its probability.
 float GetRampSlope(const pb::ScoreRamps& ramps, size_t index);
@@ -44,8 +39,8 @@ class RowDemand {
     float weight;    // That of the query, times the value of the row as its result.
   };
 
-  // `space` and `received` must outlive the object.
-  RowDemand(const ScoreSpace& space, const ReceivedQueries& received, float max_result_depth);
+  // Both arguments must outlive the object.
+  RowDemand(const ScoreSpace& space, const ReceivedQueries& received);
 
   std::span<const Query> queries() const { return queries_; }
   void ScaleWeight(size_t query, float factor) { queries_[query].weight *= factor; }
@@ -58,7 +53,6 @@ class RowDemand {
 
  private:
   const ScoreSpace& space_;
-  float max_result_depth_;
   std::vector<Query> queries_;
   ByteVectors vectors_;
   ByteScanner scanner_{vectors_};
