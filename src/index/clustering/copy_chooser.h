@@ -43,7 +43,7 @@ struct Trial {
   pb::SampledChoices choices;
 };
 
-// Chooses lists for about a quarter of the SelectTrialRows `rows`. All but the first
+// Chooses lists for about half of the SelectTrialRows `rows`. All but the first
 // and the last of the `trial_count` trials also train the routing.
 Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
                const pb::RowSubset& rows, uint32_t trial_index, uint32_t trial_count);

@@ -76,9 +76,7 @@ bool IsConsistentClusteringMessage(const google::protobuf::Message& message, int
     return SumCounts(choices->list_counts()) == choices->lists_size();
   }
   if (const auto* demand = DynamicCastMessage<pb::CopyDemand>(&message)) {
-    return demand->entry_counts_size() == demand->lists_size() &&
-           demand->width_ratios_size() == demand->readers().lists_size() &&
-           std::ranges::all_of(demand->width_ratios(), [](float ratio) { return ratio >= 0; });
+    return demand->entry_counts_size() == demand->lists_size();
   }
   if (const auto* means = DynamicCastMessage<pb::QueryMeans>(&message)) {
     return means->weights_size() == means->lists_size() &&

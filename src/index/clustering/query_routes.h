@@ -8,8 +8,8 @@
 
 namespace flashvec {
 
-// Whether the queries are routed after `trial_count` trials. Prices settle in the trial between.
-inline bool RoutesQueries(uint32_t trial_count) { return trial_count == 0 || trial_count % 2 == 1; }
+// Whether the queries are routed after `trial_count` trials. Later prices settle on fixed routes.
+inline bool RoutesQueries(uint32_t trial_count) { return trial_count <= 1; }
 
 // Sets how far each of a partition's `queries` reads: until it finds most of its `results` in the
 // lists that they chose in the last trial. `states` and `choices` have `results.partitions`, except

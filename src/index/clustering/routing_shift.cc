@@ -5,25 +5,13 @@
 #include <numeric>
 
 #include "index/clustering/score_space.h"
-#include "index/kernels/dense_kernels.h"
 #include "index/routing/cell_geometry.h"
-#include "util/portable_math.h"
-#include "util/random.h"
 
 namespace flashvec {
 namespace {
 
 // All lists move at once, so a full step overshoots.
-constexpr float kMaxStepSize = 0.6F;
-// Later steps are smaller, so that the noise of the samples averages out and the prices settle.
-constexpr double kStepsPerHalving = 4;
-// A step changes the readers' scores in proportion to their variance. It diverges unless that
-// change is limited to about the width of their ramps.
-constexpr float kStepSizePerWidthRatio = 2.5F;
-// The pairs of readers that estimate their variance.
-constexpr size_t kReaderPairCount = 32;
-// The mean of few readers is noisy. With this many, the step is halved.
-constexpr size_t kPriorReaderCount = 16;
+constexpr float kStepSize = 0.4F;
 
 }  // namespace
 
@@ -50,18 +38,6 @@ pb::QueryMeans QueryMeanBuilder::GetMeans(std::span<const uint64_t> lists) const
   return result;
 }
 
-float ComputeWidthRatio(MatrixView queries, std::span<const uint32_t> readers, double width_sum) {
-  if (readers.empty()) return 0;
-  Random random(readers.size());
-  double variance = 0;
-  for (size_t pair = 0; pair < kReaderPairCount; ++pair) {
-    const std::span<const float> first = queries.row(readers[random.NextBelow(readers.size())]);
-    const std::span<const float> second = queries.row(readers[random.NextBelow(readers.size())]);
-    variance += ComputeSquaredDistance(first, second) / (2 * kReaderPairCount);
-  }
-  return variance > 0 ? width_sum / (readers.size() + kPriorReaderCount) / variance : 0;
-}
-
 void TrainRouting(Metric metric, const pb::ListModel& model,
                   std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts,
                   pb::ListState& state) {
@@ -83,7 +59,6 @@ void TrainRouting(Metric metric, const pb::ListModel& model,
     }
   }
 
-  const float decay = PortableExp2(-shifts.steps_size() / kStepsPerHalving);
   pb::RoutingShift& step = *shifts.add_steps();
   *step.mutable_readers() = own->readers();
   Matrix offsets(reader_means.row_count(), reader_means.dimension());
@@ -91,13 +66,9 @@ void TrainRouting(Metric metric, const pb::ListModel& model,
     // The center of a single mean is that mean.
     const pb::QueryMeans gainers = builder.GetMeans({&list, 1});
     if (!gainers.lists().empty()) {
-      const float step_size =
-          decay *
-          std::min(kMaxStepSize, kStepSizePerWidthRatio * own->width_ratios(i) /
-                                     GetHotListScoreGradient(metric, model.max_centroid_norm()));
       std::ranges::transform(
           gainers.means().center(), reader_means.row(i), offsets.row(i).begin(),
-          [&](float gainer, float reader) { return step_size * (gainer - reader); });
+          [](float gainer, float reader) { return kStepSize * (gainer - reader); });
     }
     ++i;
   }

@@ -37,10 +37,6 @@ class QueryMeanBuilder {
   absl::flat_hash_map<uint64_t, Sum> sums_;
 };
 
-// Returns a list's element of CopyDemand::width_ratios. `readers` are rows of `queries`, and
-// `width_sum` is the sum of the widths of their read ramps.
-float ComputeWidthRatio(MatrixView queries, std::span<const uint32_t> readers, double width_sum);
-
 // Applies a step to `state` and adds it to `shifts`, if `demands`, all that a trial sent to one
 // partition in any order, have the means for one.
 void TrainRouting(Metric metric, const pb::ListModel& model,

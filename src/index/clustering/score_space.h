@@ -41,10 +41,6 @@ class ScoreSpace {
   void AppendQueries(MatrixView queries, ByteVectors& result) const;
   void AppendTargets(MatrixView targets, ByteVectors& result) const;
 
-  // Writes the mean of `queries`, from AppendQueries, at the non-empty `indices` to `mean`.
-  void ComputeMeanQuery(const ByteVectors& queries, std::span<const uint32_t> indices,
-                        std::span<float> mean) const;
-
  private:
   bool is_product_;
   std::vector<float> target_center_;
@@ -69,12 +65,7 @@ class ByteScanner {
 
   // The matches are the `count` best by ascending score.
   void FindBest(const ByteVectors& probes, std::span<const uint32_t> probe_indices, size_t count,
-                Visitor visit) const {
-    FindBest(probes, probe_indices, std::vector(probe_indices.size(), count), visit);
-  }
-  // The same with a positive count for each of `probe_indices`.
-  void FindBest(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
-                std::span<const size_t> counts, Visitor visit) const;
+                Visitor visit) const;
 
   // The matches are all with a negative score.
   void FindNegative(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
@@ -83,7 +74,6 @@ class ByteScanner {
  private:
   std::vector<uint32_t> indices_;
   std::vector<BytePanels> chunks_;
-  BytePanels sample_;  // Evenly spaced vectors, whose scores predict the last score of FindBest.
 };
 
 }  // namespace flashvec

@@ -195,25 +195,6 @@ int32_t ComputeDotProductKernel(std::span<const int16_t> left, const int16_t* ri
 #endif
 }
 
-void AddResidualsKernel(const ByteVectors& vectors, std::span<const uint32_t> indices,
-                        std::span<float> sum) {
-  const FloatTag tag;
-  const hn::Rebind<uint8_t, FloatTag> byte_tag;
-  for (size_t first = 0; first < sum.size(); first += hn::Lanes(tag)) {
-    const size_t count = sum.size() - first;
-    auto values = hn::LoadN(tag, &sum[first], count);
-    for (const uint32_t index : indices) {
-      const auto* bytes =
-          reinterpret_cast<const uint8_t*>(&vectors.words[index * vectors.word_count]);
-      const Ints codes = hn::Sub(hn::PromoteTo(IntTag(), hn::LoadN(byte_tag, bytes + first, count)),
-                                 hn::Set(IntTag(), 64));
-      values =
-          hn::Add(values, hn::Mul(hn::ConvertTo(tag, codes), hn::Set(tag, vectors.scales[index])));
-    }
-    hn::StoreN(values, tag, &sum[first], count);
-  }
-}
-
 void AddWeightedRowsKernel(MatrixView vectors, std::span<const uint32_t> rows,
                            std::span<const float> weights, std::span<float> sum) {
   const FloatTag tag;
@@ -245,7 +226,6 @@ HWY_AFTER_NAMESPACE();
 namespace flashvec {
 namespace {
 
-HWY_EXPORT(AddResidualsKernel);
 HWY_EXPORT(AddWeightedRowsKernel);
 HWY_EXPORT(QuantizeKernel);
 HWY_EXPORT(ComputeByteScoresKernel);
@@ -298,11 +278,6 @@ void ApplyRamps(const float* scores, std::span<const float> ends, std::span<cons
 
 int32_t ComputeDotProduct(std::span<const int16_t> left, const int16_t* right) {
   return HWY_DYNAMIC_DISPATCH(ComputeDotProductKernel)(left, right);
-}
-
-void AddResiduals(const ByteVectors& vectors, std::span<const uint32_t> indices,
-                  std::span<float> sum) {
-  HWY_DYNAMIC_DISPATCH(AddResidualsKernel)(vectors, indices, sum);
 }
 
 void AddWeightedRows(MatrixView vectors, std::span<const uint32_t> rows,
