@@ -2,9 +2,11 @@
 // journal/dispatcher.md.
 #pragma once
 
-#include <array>
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <string_view>
 #include <tuple>
 #include <utility>
 
@@ -12,11 +14,19 @@
 #include <absl/status/status.h>
 
 #include "dispatch/async/event_loop.h"
+#include "dispatch/wait_credit.h"
 
 namespace flashvec {
 
 // Highest first.
 enum class Priority : uint8_t { kInteractive, kBatch };
+
+// The part of `timeout` within which a request must be expected to finish.
+Duration GetUsableTime(Priority priority, Duration timeout);
+
+// Both return RESOURCE_EXHAUSTED.
+absl::Status CreateRefusal(std::string_view reason, Duration wait, Duration remaining_time);
+absl::Status CreateStartTimeoutError(Duration max_wait);
 
 class AdmissionTicket;
 
@@ -29,24 +39,31 @@ struct ServiceTimeSample {
 // Requests run in the order of priority and deadline. Work is measured in the bytes of its lists,
 // times the time per byte that the thread achieves while it has lists to read. That follows
 // whichever resource binds, the drives or the core.
-//
-// A burst may fill the queue up to the deadlines. Long waits and refusals use up a credit, and
-// without credit the queue is kept short, so sustained overload has a low mean latency. Confined to
-// one thread.
+// Confined to one thread.
 class AdmissionQueue {
  public:
   // A query is refused behind this many requests, and a scan behind four times as many.
   static constexpr size_t kMaxWaitingCount = 1024;
-  static constexpr size_t kTimeoutClassCount = 26;
+  // Limits the bytes in flight: a request starts once it is behind this little work.
+  static constexpr Duration kMaxRunningWork = std::chrono::milliseconds(16);
 
-  explicit AdmissionQueue(EventLoop& loop) : loop_(loop) {}
+  explicit AdmissionQueue(EventLoop& loop);
 
   // The time to finish all accepted interactive work.
   Duration GetLoad() const { return EstimateServiceTime(interactive_bytes_); }
+  bool HasWork() const { return total_bytes_ > 0; }
+  // The time to finish the accepted work that a new request would wait for.
+  Duration EstimateWorkAhead(Priority priority, TimePoint deadline) const {
+    return EstimateServiceTime(CountBytesAhead(priority, deadline));
+  }
+  bool HasWorkBehind(Priority priority, TimePoint deadline) const {
+    return CountBytesAhead(priority, deadline) < total_bytes_;
+  }
 
   Duration EstimateServiceTime(double byte_count) const {
     return FromSeconds(byte_count * window_seconds_ / window_bytes_);
   }
+  Duration EstimateMeanQueryTime() const { return EstimateServiceTime(mean_query_bytes_); }
 
   // Beside interactive traffic, batch requests run about one at a time, which leaves the thread
   // idle while that one waits for the drives or for another node. The first method returns whether
@@ -59,8 +76,7 @@ class AdmissionQueue {
   // The priority, the deadline and the order of arrival.
   using Position = std::tuple<Priority, TimePoint, uint64_t>;
 
-  // Returns whether a query may wait for this share of its timeout.
-  bool SpendCredit(double wait_share, Duration timeout);
+  size_t CountBytesAhead(Priority priority, TimePoint deadline) const;
   // Must follow every decrease of a ticket's bytes. The ticket may then wait for another node,
   // whose own tickets may wait for a request in this queue.
   void StartWaitingTickets();
@@ -72,9 +88,10 @@ class AdmissionQueue {
   uint64_t ticket_count_ = 0;
   size_t waiting_count_ = 0;
   size_t interactive_bytes_ = 0;
+  size_t total_bytes_ = 0;
   TimePoint shared_until_;
-  // By class of timeouts. A wait that is long for one timeout is no overload for a longer one.
-  std::array<double, kTimeoutClassCount> spent_credit_seconds_ = {};
+  // For AdmitQuery only.
+  WaitCredit credit_;
 
   // What a query reads on this thread, on average.
   double mean_query_bytes_ = 1e6;
@@ -96,6 +113,9 @@ class AdmissionTicket {
   // has admitted, so overload refuses new queries first.
   Task<absl::Status> AdmitQuery();
   Task<absl::Status> AdmitScan(size_t byte_count);
+  // AdmitQuery for a query that the NodeQueue has admitted, and that waited there for `queue_time`.
+  // It is refused only if it cannot finish.
+  Task<absl::Status> AdmitQueuedQuery(Duration queue_time);
 
   // Returns RESOURCE_EXHAUSTED if `byte_count` bytes cannot finish behind the earlier work.
   absl::Status CheckDeadline(size_t byte_count) const;
@@ -128,6 +148,8 @@ class AdmissionTicket {
   bool is_waiting_ = false;
   // A query that has not yet chosen its lists.
   bool is_unplanned_query_ = false;
+  // Set by AdmitQueuedQuery.
+  std::optional<Duration> queue_time_;
   size_t byte_count_ = 0;
   TimePoint read_start_time_;
   bool has_completed_bytes_ = false;

@@ -15,31 +15,11 @@
 namespace flashvec {
 namespace {
 
-constexpr Duration kDefaultSearchTimeout = std::chrono::seconds(1);
-constexpr Duration kMaxSearchTimeout = std::chrono::minutes(1);
 constexpr Duration kVersionPollInterval = std::chrono::milliseconds(1);
 // The node that forwarded the query has the version, and can coordinate instead.
 constexpr Duration kMaxForwardedVersionWait = std::chrono::milliseconds(2);
 constexpr Duration kBlockCopyTimeout = std::chrono::milliseconds(500);
 constexpr Duration kTimingScanTimeout = std::chrono::milliseconds(100);
-// For a request without a priority.
-constexpr Duration kMaxInteractiveTimeout = std::chrono::milliseconds(250);
-
-TimePoint ComputeDeadline(const v1::SearchRequest& request, TimePoint transport_deadline,
-                          TimePoint now) {
-  Duration timeout = std::chrono::microseconds(request.timeout_us());
-  if (request.timeout_us() == 0) {
-    timeout = transport_deadline == TimePoint::max() ? kDefaultSearchTimeout : kMaxSearchTimeout;
-  }
-  return std::min(transport_deadline, now + std::min(timeout, kMaxSearchTimeout));
-}
-
-Priority GetPriority(const v1::SearchRequest& request, Duration timeout) {
-  const bool is_batch = request.priority() == v1::PRIORITY_UNSPECIFIED
-                            ? timeout > kMaxInteractiveTimeout
-                            : request.priority() == v1::PRIORITY_BATCH;
-  return is_batch ? Priority::kBatch : Priority::kInteractive;
-}
 
 QuerySpec CreateQuerySpec(const Query& query) {
   const Denylist* denylist = query.pinned.index->denylist.get();
@@ -71,12 +51,7 @@ bool IsNearDeniedIds(const Query& query, const MergedResult& answer) {
 
 }  // namespace
 
-SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options) {
-  Query query{.request = std::move(request),
-              .arrival_time = context_.loop.GetTime(),
-              .is_forwarded = options.is_forwarded};
-  query.deadline = ComputeDeadline(query.request, options.deadline, query.arrival_time);
-  query.priority = GetPriority(query.request, query.deadline - query.arrival_time);
+SearchTask Coordinator::Search(Query query) {
   ++running_query_count_;
   const absl::Cleanup decrement_count = [this] { --running_query_count_; };
   absl::Status status = co_await AnswerQuery(query);
@@ -135,7 +110,8 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   // refusal costs no routing. For any other query, this node chooses the replica.
   const bool is_routed = query.request.candidate_node_count() > 0;
   if (!is_routed && !query.is_forwarded) {
-    const bool is_busy = context_.admission.GetLoad() > (query.deadline - query.arrival_time) / 2;
+    const bool is_busy = std::max(query.admission.expected_wait, context_.admission.GetLoad()) >
+                         (query.deadline - query.arrival_time) / 2;
     const auto status = co_await TryForward(context_, cache_replicas_, query, is_busy);
     if (status) co_return *status;
   }
@@ -143,8 +119,12 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
 }
 
 Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
+  CO_RETURN_IF_ERROR(query.admission.status);
   AdmissionTicket ticket(context_.admission, query.priority, query.deadline);
-  CO_RETURN_IF_ERROR(co_await ticket.AdmitQuery());
+  const Task<absl::Status> admission = query.copies_blocks
+                                           ? ticket.AdmitQuery()
+                                           : ticket.AdmitQueuedQuery(query.admission.queue_time);
+  CO_RETURN_IF_ERROR(co_await admission);
 
   const VersionData& version = query.pinned.data();
   const auto plan = plans_.AcquireObject();

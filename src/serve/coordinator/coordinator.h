@@ -10,13 +10,6 @@
 
 namespace flashvec {
 
-struct SearchOptions {
-  // The transport's deadline. The request's `timeout_us` may shorten it.
-  TimePoint deadline = TimePoint::max();
-  // Another node received the query and chose this one.
-  bool is_forwarded = false;
-};
-
 using SearchTask = Task<absl::StatusOr<v1::SearchResponse>>;
 
 // Answers the queries that one thread receives, from either front end or from another node.
@@ -25,7 +18,7 @@ class Coordinator {
  public:
   explicit Coordinator(ShardSearcher& searcher) : searcher_(searcher) {}
 
-  SearchTask Search(v1::SearchRequest request, SearchOptions options);
+  SearchTask Search(Query query);
 
  private:
   Task<absl::Status> AnswerQuery(Query& query);

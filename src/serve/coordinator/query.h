@@ -11,6 +11,15 @@
 
 namespace flashvec {
 
+// What the NodeQueue did with a query.
+struct NodeAdmission {
+  // A refused query is still validated, counted and possibly forwarded, but does not run here.
+  absl::Status status;
+  // The wait that caused a refusal on arrival.
+  Duration expected_wait{0};
+  Duration queue_time{0};
+};
+
 // One search, from its arrival on a serving thread to its answer.
 struct Query {
   // Work on a shard fails this early, which is about the time to merge and send an answer.
@@ -44,6 +53,7 @@ struct Query {
   TimePoint arrival_time;
   TimePoint deadline;
   Priority priority = Priority::kInteractive;
+  NodeAdmission admission;
   // By another node, which counts the query in its metrics.
   bool is_forwarded = false;
   // The repetition of a query, which only fills the cache.

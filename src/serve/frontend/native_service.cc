@@ -68,7 +68,7 @@ RpcMethod CreateMethod(pb::NodeMethod number, Role role, const ServingThreads& t
 
 SearchTask HandleSearch(bool is_forwarded, ServingThread& thread, v1::SearchRequest request,
                         TimePoint deadline) {
-  return thread.search_balancer().Search(std::move(request), {deadline, is_forwarded});
+  return thread.search_scheduler().Search(std::move(request), {deadline, is_forwarded});
 }
 
 // Returns a method for clients that `answer` computes from the thread's view, without waiting.

@@ -69,7 +69,7 @@ std::future<absl::StatusOr<v1::SearchResponse>> InProcessNode::StartSearch(
   asio::post(thread().io(), [=, this, request = std::move(request),
                              promise = std::move(promise)]() mutable {
     thread().requests().AddTask(store_response(
-        thread().search_balancer().Search(std::move(request), options), std::move(promise)));
+        thread().search_scheduler().Search(std::move(request), options), std::move(promise)));
   });
   return future;
 }

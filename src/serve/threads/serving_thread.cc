@@ -3,7 +3,6 @@
 #include <future>
 #include <utility>
 
-#include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 
@@ -16,39 +15,28 @@ namespace flashvec {
 absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::StartGroup(
     const ServingThreadOptions& options, size_t count) {
   std::vector<std::unique_ptr<ServingThread>> threads(count);
+  const auto group = std::make_shared<SearchScheduler::Group>(count);
   const auto start_thread = [&](size_t index) -> absl::Status {
     BindToNumaNode(index, count);
     auto io = std::make_unique<asio::io_context>(/*concurrency_hint=*/1);
     ASSIGN_OR_RETURN(auto drive_reader,
                      DriveReader::Create(*io, *options.drives, options.drive_reader));
-    threads[index].reset(new ServingThread(options, std::move(io), std::move(drive_reader)));
-    threads[index]->thread_ = std::jthread([&thread = *threads[index]] { thread.RunEventLoop(); });
+    threads[index].reset(
+        new ServingThread(options, std::move(io), std::move(drive_reader), group, index));
+    threads[index]->thread_ = std::jthread([&thread = *threads[index]] {
+      pthread_setname_np(pthread_self(), "serving");
+      thread.search_scheduler_.RunEventLoop();
+    });
     return absl::OkStatus();
   };
   for (size_t index = 0; index < count; ++index) {
     // On a temporary thread, so that the caller keeps its CPUs.
     RETURN_IF_ERROR(std::async(std::launch::async, start_thread, index).get());
-    for (size_t other = 0; other < index; ++other) {
-      threads[index]->search_balancer_.AddSibling(threads[other]->search_balancer_);
-      threads[other]->search_balancer_.AddSibling(threads[index]->search_balancer_);
-    }
   }
   return threads;
 }
 
 ServingThread::~ServingThread() { Stop(); }
-
-void ServingThread::RunEventLoop() {
-  pthread_setname_np(pthread_self(), "serving");
-  const auto work_guard = asio::make_work_guard(io());
-  while (!io().stopped()) {
-    if (!context_.admission.HasThrottledRequest()) {
-      io().run_one();
-    } else if (io().poll_one() == 0) {
-      context_.admission.StartThrottledRequest();
-    }
-  }
-}
 
 void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
   asio::post(io(), [this, view = std::move(view)]() mutable {
@@ -71,7 +59,7 @@ void ServingThread::Stop() {
 }
 
 uint32_t ServingThread::GetLoadWord() {
-  return EncodeLoadWord(context_.admission.GetLoad(), searcher_.lists().AreDrivesStalled());
+  return EncodeLoadWord(search_scheduler_.GetLoad(), searcher_.lists().AreDrivesStalled());
 }
 
 }  // namespace flashvec

@@ -4,15 +4,16 @@
 #include <thread>
 #include <vector>
 
-#include "serve/threads/search_balancer.h"
+#include "serve/threads/search_scheduler.h"
 
 namespace flashvec {
 
 // One event loop with its own connections, drive queue and buffers. A query stays on the thread
-// that started it, and threads share only the drives, the list cache and immutable views.
+// that started it, and threads share only the waiting queries, the drives, the list cache and
+// immutable views.
 class ServingThread {
  public:
-  // Starts `count` threads that balance searches among each other. Stop all of them before
+  // Starts `count` threads that share one queue of searches. Stop all of them before
   // destroying any. What `options` points to must outlive them.
   static absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> StartGroup(
       const ServingThreadOptions& options, size_t count);
@@ -29,7 +30,7 @@ class ServingThread {
   const ThreadCounters& counters() const { return context_.counters; }
 
   // For handlers that run on this thread.
-  SearchBalancer& search_balancer() { return search_balancer_; }
+  SearchScheduler& search_scheduler() { return search_scheduler_; }
   const ServingView& view() const { return *context_.peers.view(); }
   PeerClient& peers() { return context_.peers; }
   ShardSearcher& searcher() { return searcher_; }
@@ -38,17 +39,17 @@ class ServingThread {
 
  private:
   ServingThread(const ServingThreadOptions& options, std::unique_ptr<asio::io_context> io,
-                std::unique_ptr<DriveReader> drive_reader)
-      : context_{options, std::move(io), std::move(drive_reader)} {}
-
-  void RunEventLoop();
+                std::unique_ptr<DriveReader> drive_reader,
+                std::shared_ptr<SearchScheduler::Group> group, size_t index)
+      : context_{options, std::move(io), std::move(drive_reader)},
+        search_scheduler_(std::move(group), index, context_, coordinator_, requests_) {}
 
   // Each member uses only those above it.
   ThreadContext context_;
   ShardSearcher searcher_{context_};
   TaskGroup requests_;
   Coordinator coordinator_{searcher_};
-  SearchBalancer search_balancer_{context_, coordinator_, requests_};
+  SearchScheduler search_scheduler_;
   std::jthread thread_;
 };
 
