@@ -1,0 +1,59 @@
+# One queue for the node
+
+This replaces the balancer of [thread-balancing.md](thread-balancing.md), and revises the admission of
+[goodput.md](goodput.md).
+
+## Problem
+
+On `rec`, a node of 16 threads held the service level at half of its saturation rate, with a mean latency of 1.2 ms.
+The median query reads 78 lists and the largest over 1,000. A query was bound to a thread on arrival, before its size
+or that of the queries ahead of it was known. That thread refused it behind 55% of its timeout, so only 7% to 9% of
+the refusals hit large queries, although one of those frees as much time as ten others.
+
+## Design
+
+| Question | Rule |
+| --- | --- |
+| Who starts a query? | The receiver if it has nothing to do, else the idle thread with the nearest index, else the first thread to become free |
+| When is a thread free? | When it has no bytes in flight ahead of the query. If it would otherwise block on the drives or a peer, up to 16 ms of them. If less urgent work keeps it from blocking, up to 2 ms |
+| What does a burst refuse? | A planned query whose reads cannot finish by 90% of its timeout; on arrival, one that would wait for 80% |
+| What does a sustained overload refuse? | Any query that would wait for 10% of its timeout, on arrival and without planning. The credit that detects it is now the node's |
+| How long is the wait? | The queries ahead times the measured interval between starts. The time per byte would omit planning and selection |
+
+A prototype ran a fixed number of queries on each thread. One suits drives in memory, but leaves a thread idle while it
+waits for a disk or a peer. Whether the event loop would block tells the two cases apart without a setting.
+
+Threads are numbered by NUMA node, so the nearest idle one is usually local. A waiting query is only its request, so any
+thread may take it. There is one mutex, which a thread skips if it has nothing to take. A queue for each NUMA node was
+not built, and nothing was measured on more than 16 threads or on several NUMA nodes.
+
+## The constants
+
+The available cores varied by 2.4x in speed from minute to minute, so the constants come from a simulation around the real
+`NodeQueue` and `AdmissionTicket`. It has `rec`'s list counts, 0.2 ms plus 5 µs per list, Zipf popularity, and two stalls
+of 3 ms per second on each thread. Utilizations are the highest that hold the service level, for three seeds. A hard query
+has over 700 lists.
+
+| Variant | Utilization, 16 threads | One thread | At 110% on 16 threads: missed; of hard queries; mean ms |
+| --- | --- | --- | --- |
+| **Chosen: wait for up to 80%, and a long wait spends a quarter of its former credit** | 0.89, 0.89, 0.92 | 0.65, 0.68, 0.69 | 9.0%; 14%; 5.2 |
+| Count a query's own reads 2.5 times | 0.91, 0.91, 0.94 | 0.62, 0.62, 0.63 | 8.2%; 21%; 5.6 |
+| 1.5 times, as in all rows below | 0.91, 0.89, 0.94 | 0.68, 0.68, 0.67 | 8.9%; 16%; 5.4 |
+| Wait for up to 55%, as before | 0.88, 0.88, 0.89 | 0.59, 0.61, 0.60 | 9.2%; 11%; 4.9 |
+| 70% | 0.90, 0.89, 0.93 | 0.65, 0.68, 0.66 | 9.1%; 14%; 5.1 |
+| 90% | 0.92, 0.90, 0.94 | 0.68, 0.69, 0.69 | 8.8%; 16%; 5.4 |
+| A long wait spends its former credit | 0.89, 0.89, 0.92 | 0.68, 0.68, 0.67 | 9.3%; 12%; 4.6 |
+| It spends none | 0.91, 0.89, 0.94 | 0.68, 0.68, 0.67 | 2.6%; **68%; 14.4** |
+
+The last row is refusal by size alone. It misses least, but starves hard queries for as long as the overload lasts.
+Overstating a query's reads gains about 0.02 on 16 threads, by refusing hard queries that would have finished, and was left out.
+At 85% on 16 threads the chosen variant misses 0.02% of all queries and 0.2% of the hard ones.
+
+## What failed
+
+- A thread first counted as idle only while it slept. One that was installing a view was then passed over, and a burst stayed
+  on its receiver. It now counts as idle until it has bytes in flight.
+- Load reports first used the start interval, which is only an initial guess until queries have waited. They use the
+  thread's mean query, as before.
+- The first loop started a throttled batch scan before it took a waiting interactive query, and ran interactive queries one
+  at a time beside a long batch scan. Both were found by reading.
