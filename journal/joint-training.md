@@ -4,6 +4,15 @@ On two-tower embeddings (`tower`), a query of release 0.4.0 read 185 lists at 1M
 rows were cold. An offline epoch with exhaustive search took the latter to 231 with exact distances, so most of the growth was
 the loss of [the training](training-reach.md). The goals were 3.0 MB per query on `tower` 10M, 0.70 on `rec` and 0.38 on the preset.
 
+**This design was removed, and no goal was met.** Commit b2ab7c9 has it, 01c86cd its tests and documentation, and e9b41c1 a
+correction. Commit 275517b restored the training of 0.4.0, because [five tests failed](#why-it-was-removed) and no build of 10M rows
+had shown a gain. Reverting 275517b brings the design back. `list_training_benchmark` remains:
+
+```
+./run build list_training_benchmark
+out/release/bin/list_training_benchmark DATASET_DIRECTORY ip 215 76000 16  # List capacity, logged queries, threads.
+```
+
 Unless a table says otherwise, a pair is the mean over 2,000 unseen queries of the lists that each needs for recall 0.90 at
 k = 1,000 / 3,000, with exact distances and 256 groups, from one run of `list_training_benchmark`. `tower` has one logged query for
 50 rows, and lists of 300 entries at 1M and 288 at 4M. `rec` has 76,000 and 215.
@@ -14,7 +23,7 @@ few options were isolated, none at 10M, and CPU times are inflated.
 
 ## The design
 
-| | 0.4.0 | Now |
+| | 0.4.0 | b2ab7c9 |
 | --- | --- | --- |
 | A query's need | Measured once, at most 400, with 30% of the weight | After every second trial, up to 1,280, with 80% |
 | Its weight | The need to the power 0.7 | The need. Prices are relative to the partition's mean need |
@@ -30,7 +39,38 @@ The stages and their messages are otherwise the same, so tasks stay bounded and 
 
 ## Full builds
 
-None has finished yet.
+The gate's mean reads at k = 1,000 / 3,000, from one `local_build_benchmark` run each, with
+`promise {min_k: 1000 max_k: 3000 max_excluded_ids: 1000}`, and the CPU µs per vector in parentheses. The query plan also changed
+between the two commits, and the load was about twice as high for the second.
+
+| Data | 1be23d5, with the training of 0.4.0 | b2ab7c9 |
+| --- | --- | --- |
+| `rec` | 95.5 / 180.2 (542) | 85.7 / 160.8 (799) |
+| `text` | 63.5 / 118.6 (391) | Not run |
+| `tower` 1M | 127.2 / 242.8 (652) | Not run |
+| `tower` 10M | Not run | Stopped after five of eight trials, at about 440 µs; it may exceed the budget of 1,000 |
+
+## Why it was removed
+
+| Test that fails at b2ab7c9 | What is known |
+| --- | --- |
+| `test_queries_without_the_noise_of_their_log_keep_the_tail_rule` | 1.85% of the queries fell 0.10 below the target. See below |
+| `test_small_kind_of_query_that_misses_the_target_is_corrected[0.05-1000]` | Not investigated |
+| `QueryPathTest.ScansFurtherWhenTheNearestIdsAreDenied` | It reads `repeated_scans` on node 0, which forwards the query with the new lists. The other nodes did repeat their scans |
+| `QueryPathTest.LeavesScansToOtherReplicasWhileADriveIsStalled`, `RefusesAnOverloadAndThenRecovers` | Not investigated. They have the same fixture, so forwarding is the first suspect |
+
+The first comes at least partly from the constant value of results, which e9b41c1 removes. These are that test's data with five seeds,
+of which the test uses the first:
+
+| | Queries 0.10 below the target, % | Mean reads |
+| --- | --- | --- |
+| 1be23d5 | 0.75, 0.05, 0.10, 0, 0 | 18.3 |
+| b2ab7c9 | 1.85, 0.20, 0.65, 0, 0.30 | 19.5 |
+| With values that rise to the best result | 0.15, 0.05, 0.15, 0.05, 0.60 | 18.0 |
+
+With the first seed, 64 candidates gave 0%, trials of a quarter of the rows 1.3%, and 30% of the weight for a query's own need 1.55%.
+I had assumed that constant values help and never isolated them. Every figure of the new design below has them, and neither the
+datasets nor the whole suite ran at e9b41c1.
 
 ## Options
 
@@ -87,7 +127,7 @@ A log of 2 queries for 20,000 rows, opposite in direction to the rows, makes 99.
 
 - **Larger routing steps diverge.** In the unit test with queries unlike the rows, a step of 0.6 took recall from 0.88 to 0.26. With the limit
   and without decay it was 0.43 or 0.90, depending on an unrelated constant. Under a squared distance a group's score ignored the
-  biases that compensate for its lists' moves. With that corrected it is 0.89 to 0.93, but 0.67 if the largest step is 0.9, so some cause remains.
+  biases that compensate for its lists' moves. With that corrected, and the decay, it is 0.89 to 0.93, but 0.67 if the largest step is 0.9, so some cause remains.
 - **Momentum in the prices** amplified the noise of about 30 sampled entries for each list. Lists of a unit test were 92.7% full instead of 94.8%.
 - **A lower cold threshold alone** makes hot lists of rows that few queries need, and those outrank better ones. Recall fell from 0.917 to 0.877
   in the unit test with varying norms. Bounding the cold rows' total demand keeps 0.915.
@@ -96,9 +136,10 @@ A log of 2 queries for 20,000 rows, opposite in direction to the rows, makes 99.
   proportional to the queries, so they were halved for the build budget.
 - **Narrow ramps**, as in the offline prototype, gained nothing over wide ones.
 
-## Next steps, by expected gain
+## Next steps, in order
 
-1. **Tune at 10M on an idle machine.** Everything above was chosen at 1M to 4M. Count the partitions whose queries exceed
+1. **Restore the design, explain the failing tests, and measure it at 10M on an idle machine,** beside 0.4.0. Everything above was chosen at
+   1M to 4M. The 4% rule and the 256 partitions are small, were not isolated there, and could go first. Count the partitions whose queries exceed
    `kMaxReceivedBytes`, which silently halves them, and compare 256 with 1,024 groups.
 2. **Make trials cheaper, and run more.** Twelve instead of six gained 5%. Each row scans all queries of its partition again in every
    trial, and that scan grows with the number of partitions that hold a query's results. Store each row's needs once, or filter the queries
