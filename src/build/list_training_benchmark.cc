@@ -79,8 +79,9 @@ void PrintNeededLists(const ClusteredIndex& index, MatrixView queries, const Gro
 }
 
 absl::Status RunBenchmark(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const GroundTruth expected,
-                   ReadGroundTruth(MakeLocalFile(arguments.dataset_directory + "/groundtruth.bin")));
+  ASSIGN_OR_RETURN(
+      const GroundTruth expected,
+      ReadGroundTruth(MakeLocalFile(arguments.dataset_directory + "/groundtruth.bin")));
   ASSIGN_OR_RETURN(const Matrix vectors, ReadCanonicalVectors(arguments, "base.fbin", UINT64_MAX));
   ASSIGN_OR_RETURN(const Matrix logged_queries,
                    ReadCanonicalVectors(arguments, "learn.fbin", arguments.logged_query_count));
@@ -103,8 +104,8 @@ absl::Status RunBenchmark(const Arguments& arguments) {
   }
   SampleMoments sizes;
   for (const auto& entries : index.lists | std::views::join) sizes.AddValue(entries.size());
-  absl::PrintF("; %d lists, %.1f%% full\nLists for recall %.2f: mean (median, p99)\n", sizes.count(),
-               100 * sizes.GetMean() / arguments.options.list_capacity, kRecall);
+  absl::PrintF("; %d lists, %.1f%% full\nLists for recall %.2f: mean (median, p99)\n",
+               sizes.count(), 100 * sizes.GetMean() / arguments.options.list_capacity, kRecall);
   for (const size_t group_count : {256, 1024, 16'384}) {
     PrintNeededLists(index, queries, expected, group_count, arguments.thread_count);
     if (group_count >= index.router.group_count()) break;

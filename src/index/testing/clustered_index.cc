@@ -27,7 +27,8 @@ class ListTrainer {
         vectors_(vectors),
         execution_(execution),
         sample_(vectors.SliceRows(0, std::min(vectors.row_count(), kMaxSampleRowCount))),
-        tree_(PartitionTree::Build(options.metric, TrainPartitionCells(sample_, partition_count, 1))),
+        tree_(
+            PartitionTree::Build(options.metric, TrainPartitionCells(sample_, partition_count, 1))),
         partitions_(tree_.partition_count()) {
     const std::vector<uint32_t> assignments = AssignRows();
     for (uint32_t i = 0; auto& rows : ListClusterMembers(assignments, partitions_.size())) {
@@ -106,8 +107,8 @@ class ListTrainer {
 
   ClusteredIndex FillAllLists() {
     RunStep("spill", [&](uint32_t i, Partition& partition) {
-      partition.sent_proposals = ProposeListEntries(options_.metric, GetInputs(i, ReceiveQueries(i)),
-                                                    GatherRows(vectors_, partition.rows));
+      partition.sent_proposals = ProposeListEntries(
+          options_.metric, GetInputs(i, ReceiveQueries(i)), GatherRows(vectors_, partition.rows));
     });
     std::vector<std::vector<EntryProposal>> received(partitions_.size());
     for (Partition& partition : partitions_) {
@@ -161,15 +162,14 @@ class ListTrainer {
   std::vector<uint32_t> AssignRows() const {
     constexpr size_t kBatchSize = 65'536;
     std::vector<uint32_t> assignments(vectors_.row_count());
-    RunInParallel(hwy::DivCeil(assignments.size(), kBatchSize), execution_.thread_count,
-                  [&](size_t batch) {
-                    const size_t first_row = batch * kBatchSize;
-                    std::vector<uint64_t> ids(std::min(kBatchSize, assignments.size() - first_row));
-                    std::iota(ids.begin(), ids.end(), first_row);
-                    std::ranges::copy(
-                        tree_.AssignPartitions(vectors_.SliceRows(first_row, ids.size()), ids),
-                        &assignments[first_row]);
-                  });
+    RunInParallel(
+        hwy::DivCeil(assignments.size(), kBatchSize), execution_.thread_count, [&](size_t batch) {
+          const size_t first_row = batch * kBatchSize;
+          std::vector<uint64_t> ids(std::min(kBatchSize, assignments.size() - first_row));
+          std::iota(ids.begin(), ids.end(), first_row);
+          std::ranges::copy(tree_.AssignPartitions(vectors_.SliceRows(first_row, ids.size()), ids),
+                            &assignments[first_row]);
+        });
     return assignments;
   }
 

@@ -44,7 +44,7 @@ struct ExecutionOptions {
 // `vectors` are canonical, not empty and in random order.
 ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView vectors,
                                    uint32_t partition_count, MatrixView logged_queries = {},
- const ExecutionOptions& execution = {});
+                                   const ExecutionOptions& execution = {});
 
 // Points around `cluster_count` fixed centers whose components have standard deviation 1. `spread`
 // is the standard deviation around a center.
