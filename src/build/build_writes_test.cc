@@ -52,7 +52,7 @@ class BuildWritesTest : public BuildFixture, public testing::WithParamInterface<
     const MatrixView vectors = vectors_.view().SliceRows(next_vector_row_, ids.size());
     next_vector_row_ += ids.size();
     log_.AppendRecord(MakeWriteRecord(pb::WRITE_KIND_UPSERT, ids, vectors,
-                                      {{"country", MakeStringKey(country)}}));
+                                      {{"price", ""}, {"country", MakeStringKey(country)}}));
     for (size_t row = 0; row < ids.size(); ++row) {
       expected_rows_[ids[row]] = {{vectors.row(row).begin(), vectors.row(row).end()},
                                   MakeTuple("", MakeStringKey(country))};
