@@ -103,7 +103,7 @@ def test_lasting_hot_spot_gets_another_replica(start_cluster, dataset):
 def test_oversized_search_is_invalid_on_both_front_ends(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=1)
     np.save(tmp_path / "query.npy", np.ones((1, 8), np.float32))
-    np.save(tmp_path / "ids.npy", np.arange(9_000_000))
+    np.save(tmp_path / "ids.npy", np.arange(3_000_000))
     options = {"queries": tmp_path / "query.npy", "exclude_ids": tmp_path / "ids.npy", "k": 1}
     for front_end in ("native", "grpc"):
         output = tmp_path / f"{front_end}.jsonl"
@@ -111,4 +111,4 @@ def test_oversized_search_is_invalid_on_both_front_ends(start_cluster, tmp_path)
             "search", "items", front_end=front_end, output=output, **options
         )
         assert "INVALID_ARGUMENT" in error
-        assert "9000000 exclude_ids" in error
+        assert "3000000 exclude_ids" in error

@@ -36,7 +36,7 @@ import pytest
 from build_faults.messages import parse_message
 from harness import generate_dataset, read_matrix, search_exactly, wait_until
 from harness.command import REPOSITORY
-from harness.recall import assert_promise_holds
+from harness.recall import TARGET, assert_promise_holds
 
 DATA_DIRECTORY = REPOSITORY / "tests" / "data"
 NODE_NAMES = ("node0", "node1", "node2")
@@ -166,7 +166,10 @@ class ExactIndex:
 
 
 def check_recall(cluster, exact_index, index, version, recorded_answers):
-    """Repeats the requests of `recorded_answers`: tuples of a query index, a filter and the ids."""
+    """Repeats the requests of `recorded_answers`: tuples of a query index, a filter and the ids.
+
+    Returns the recall of each new answer.
+    """
     client, recalls = cluster.connect(), []
     for query_index, conditions, recorded_ids in recorded_answers:
         query, k = exact_index.queries[query_index], len(recorded_ids)
@@ -178,6 +181,7 @@ def check_recall(cluster, exact_index, index, version, recorded_answers):
         )
     for answer_recalls in np.transpose(recalls):
         assert_promise_holds(answer_recalls, k)
+    return np.array(recalls)[:, 1]
 
 
 def check_answers(cluster, release_directory, index, version):
@@ -237,7 +241,29 @@ def test_fragmented_filters_keep_their_recall(cluster, release_directory):
     cluster.run("publish", "items", 1)
     lines = (DATA_DIRECTORY / "filtered-answers-0.3.0.jsonl").read_text().splitlines()
     answers = [(row["query_index"], row["filter"], row["ids"]) for row in map(json.loads, lines)]
-    check_recall(cluster, ExactIndex(release_directory, "items", 1), "items", 1, answers)
+    recalls = check_recall(cluster, ExactIndex(release_directory, "items", 1), "items", 1, answers)
+    filters = np.array([json.dumps(conditions) for _, conditions, _ in answers])
+    mean_recalls = {text: recalls[filters == text].mean() for text in set(filters)}
+    # The rounding removes only the floating-point error of the mean.
+    assert {text: mean for text, mean in mean_recalls.items() if round(mean, 9) < TARGET} == {}
+
+
+# Release 0.3.0 answered query 4 exactly at the recall target, and query 28 below it.
+@pytest.mark.parametrize("query_index", [4, 28])
+@pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
+def test_filtered_answer_reaches_the_target_and_is_equal_on_every_node(
+    cluster, release_directory, query_index
+):
+    cluster.start()
+    cluster.run("publish", "items", 1)
+    exact_index = ExactIndex(release_directory, "items", 1)
+    query, conditions = exact_index.queries[query_index], {"price": {"$nin": [7, 38, 57]}}
+    answers = [
+        cluster.connect(name).search("items", query, 10, filter=conditions, timeout=60).ids.tolist()
+        for name in NODE_NAMES
+    ]
+    assert answers == [answers[0]] * len(NODE_NAMES)
+    assert exact_index.compute_recall(query_index, conditions, 10, answers[0]) >= TARGET
 
 
 def test_configuration_keys_are_accepted(start_cluster):

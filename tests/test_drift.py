@@ -1,6 +1,5 @@
 """The live query sample, and the correction of drift with no operator action."""
 
-import contextlib
 import itertools
 import time
 
@@ -20,15 +19,19 @@ def cluster(start_cluster):
     return start_cluster(nodes=2, workers=4, settings=FREQUENT_AUDITS)
 
 
-def send_until_version_changes(client, queries, k, version):
+def send_until_version_changes(client, queries, k, version, *, has_coarse_codes=False):
+    """Requires an answer to every query, or with `has_coarse_codes` a refusal for its recall."""
     batches = itertools.cycle(np.array_split(queries, 50))
 
     def has_version_changed():
         versions = [version]
         for query in next(batches):
-            # The audit also gets the answers that are refused for their recall.
-            with contextlib.suppress(flashvec.FailedPreconditionError):
+            try:
                 versions.append(client.search("items", query, k=k, timeout=60).version)
+            except flashvec.FailedPreconditionError as error:
+                # The audit also gets the answers that are refused for their recall.
+                if not (has_coarse_codes and "below the target" in str(error)):
+                    raise
         return max(versions) > version
 
     wait_until(has_version_changed, timeout=300)
@@ -126,7 +129,7 @@ def build_with_distant_queries(cluster, directory, k, **options):
 def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path, k):
     base, queries = build_with_distant_queries(cluster, tmp_path, k, no_precise_lists=True)
     client = cluster.connect()
-    send_until_version_changes(client, queries[400:], k, 1)
+    send_until_version_changes(client, queries[400:], k, 1, has_coarse_codes=True)
     assert_promise_holds(measure_recalls(client, base, queries[:400], k)[0], k)
     versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == versions["serving"]["version"]
@@ -179,7 +182,7 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     recalls, _ = measure_recalls(client, eligible_base, queries[:100], 10, allow_below_target=True)
     assert recalls.mean() < TARGET - 0.02
 
-    send_until_version_changes(client, traffic, 10, 1)
+    send_until_version_changes(client, traffic, 10, 1, has_coarse_codes=True)
     assert_promise_holds(measure_recalls(client, eligible_base, queries, 10)[0], 10)
     admin.allow_ids("items", denied_ids)
     nearest_id = search_exactly(base, queries[:1], 1)[0][0, 0]
@@ -211,7 +214,7 @@ def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path)
         cluster, tmp_path, no_precise_lists=True
     )
     client = cluster.connect()
-    send_until_version_changes(client, traffic, 10, 1)
+    send_until_version_changes(client, traffic, 10, 1, has_coarse_codes=True)
     assert_promise_holds(measure_recalls(client, base, queries, 10)[0], 10)
 
 
@@ -230,7 +233,7 @@ def test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range(
     base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, **options)
     client = cluster.connect()
     with pytest.raises(flashvec.InvalidArgumentError, match="--k-range"):
-        send_until_version_changes(client, traffic, 10, 1)
+        send_until_version_changes(client, traffic, 10, 1, has_coarse_codes=True)
     recalls, versions = measure_recalls(client, base, queries, 300)
     assert min(versions) > 1
     assert_promise_holds(recalls, 300)
@@ -270,11 +273,17 @@ def test_distinct_queries_with_an_extreme_norm_do_not_fail_a_correction(start_cl
     build_and_delete_input(cluster, tmp_path, base, log, "l2", **options)
     client = cluster.connect()
     # The extreme queries are 4% of the requests, and a far larger share of the audited ones.
-    for query in [*generate_mix(random, 0, 12_000), *5e3 * generate_mix(random, 0, 500)]:
-        client.search("items", query, k=10, timeout=60, allow_below_target=True)
+    usual_queries = generate_mix(random, 0, 12_000)
+    extreme_queries = 5e3 * generate_mix(random, 0, 500)
+    for query_index, query in enumerate([*usual_queries, *extreme_queries]):
+        is_extreme = query_index >= len(usual_queries)
+        client.search("items", query, k=10, timeout=60, allow_below_target=is_extreme)
         # A node samples every request only up to 1,000 per second.
         time.sleep(0.001)
     wait_until(lambda: client.search("items", log[0], k=10, timeout=60).version > 1, timeout=120)
+    # A correction omits extreme queries before its build, so only a requested build reports them.
+    warnings = cluster.run_json("recalibrate", "items")["warnings"]
+    assert any("norm is extreme" in warning for warning in warnings)
     assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), 10)[0], 10)
 
 
@@ -296,7 +305,7 @@ def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(clust
     )
     traffic[::25] = random.normal(base[0], 0.3)
     client = cluster.connect()
-    send_until_version_changes(client, traffic, 10, 1)
+    send_until_version_changes(client, traffic, 10, 1, has_coarse_codes=True)
     assert len(client.search("items", traffic[1], k=10, timeout=60).ids) == 10
 
 

@@ -85,7 +85,7 @@ def test_a_rebuild_restores_recall_when_the_precise_lists_are_too_coarse(start_c
     data = (get_store_directory(cluster) / key).read_bytes()
     assert parse_message("flashvec.pb.VersionManifest", data).codec.precise_list_code_words > 0
     assert measure_recalls(client, base, queries, K, allow_below_target=True)[0].mean() < 0.88
-    send_until_version_changes(client, traffic, K, 1)
+    send_until_version_changes(client, traffic, K, 1, has_coarse_codes=True)
     assert_promise_holds(measure_recalls(client, base, queries, K)[0], K)
 
 

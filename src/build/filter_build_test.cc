@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <fstream>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/strings/str_format.h>
@@ -133,6 +134,65 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
           model, {.vector = queries.row(0), .k = 20, .filter = &filter, .fixed_filter_budget = 1}));
   EXPECT_GT(answer.scan_step_count, 1);
   EXPECT_EQ(answer.ids.size(), 20);
+}
+
+TEST_F(FilterBuildTest, TheManifestFormatChangesNeitherAnswersNorScans) {
+  constexpr size_t kComparedQueryCount = 20;
+  constexpr size_t kPageCount = 8;
+  ASSERT_OK_AND_ASSIGN(LocalBuild build, Build(WriteInput()));
+  pb::VersionManifest format_3_manifest = build.manifest;
+  format_3_manifest.set_format_version(3);
+  build.manifest.set_format_version(4);
+  ASSERT_OK_AND_ASSIGN(const auto format_3_source,
+                       StoreIndexSource::Open(*store_, format_3_manifest));
+  ASSERT_OK_AND_ASSIGN(const auto format_4_source, StoreIndexSource::Open(*store_, build.manifest));
+  LocalSearcher format_3_searcher = format_3_source->CreateSearcher();
+  LocalSearcher format_4_searcher = format_4_source->CreateSearcher();
+  ASSERT_OK_AND_ASSIGN(const auto model, ProbeModel::FromProto(build.manifest.probe_model()));
+
+  const AttributeColumns& columns = build.manifest.codec().attributes();
+  const auto find_range = [&](int column, int64_t min_value, int64_t max_value) {
+    return FindCodeRange(columns[column], MakeIntegerKey(min_value), MakeIntegerKey(max_value));
+  };
+  CodeFilter scattered_filter;
+  scattered_filter.AddCondition(columns, kPrice, {find_range(kPrice, 130, 229)});
+  CodeFilter fragmented_filter;
+  fragmented_filter.AddCondition(columns, kPrice,
+                                 {find_range(kPrice, 0, 69), find_range(kPrice, 90, 379),
+                                  find_range(kPrice, 400, 569), find_range(kPrice, 590, 999)});
+  CodeFilter regional_filter;
+  regional_filter.AddCondition(columns, kRegion, {find_range(kRegion, 128, 999)});
+  const std::pair<const char*, const CodeFilter*> filters[] = {{"no", nullptr},
+                                                               {"scattered", &scattered_filter},
+                                                               {"fragmented", &fragmented_filter},
+                                                               {"regional", &regional_filter}};
+
+  size_t further_scan_count = 0;
+  const auto compare_pages = [&](QuerySpec query) {
+    std::vector<uint64_t> excluded_ids;
+    for (size_t page = 0; page < kPageCount; ++page) {
+      SCOPED_TRACE(absl::StrFormat("page %d", page));
+      query.exclude_ids = excluded_ids;
+      ASSERT_OK_AND_ASSIGN(const LocalAnswer expected, format_4_searcher.Search(model, query));
+      ASSERT_OK_AND_ASSIGN(const LocalAnswer answer, format_3_searcher.Search(model, query));
+      ASSERT_EQ(answer.ids.size(), query.k);
+      ASSERT_EQ(answer.ids, expected.ids);
+      ASSERT_EQ(answer.scan_step_count, expected.scan_step_count);
+      ASSERT_EQ(answer.scanned_list_count, expected.scanned_list_count);
+      further_scan_count += answer.scan_step_count - 1;
+      excluded_ids.insert(excluded_ids.end(), answer.ids.begin(), answer.ids.end());
+    }
+  };
+  for (const auto& [filter_name, filter] : filters) {
+    for (const size_t k : {size_t{10}, size_t{kK}}) {
+      for (size_t i = 0; i < kComparedQueryCount; ++i) {
+        SCOPED_TRACE(absl::StrFormat("%s filter, k %d, query %d", filter_name, k, i));
+        ASSERT_NO_FATAL_FAILURE(
+            compare_pages({.vector = vectors_.row(kRowCount + i), .k = k, .filter = filter}));
+      }
+    }
+  }
+  EXPECT_GT(further_scan_count, 0);
 }
 
 // The fit of value lists sees few queries of their tail, so its budget varies between samples.

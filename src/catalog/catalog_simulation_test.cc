@@ -188,6 +188,20 @@ TEST(CatalogSimulationTest, ACloneEndsTheLeaseOfAReachableOriginal) {
   }
 }
 
+// An expected failure; see docs/known-issues.md. n0 should not serve without the new changes.
+TEST(CatalogSimulationTest, KnownIssueAnIsolatedOriginalServesStaleDataInAClusterOfOneOrTwoNodes) {
+  for (const int node_count : {1, 2}) {
+    SCOPED_TRACE(testing::Message() << node_count << " nodes");
+    CatalogSimulation simulation(node_count, 0);
+    simulation.EnableCloneFaults();
+    simulation.Isolate("n0");
+    simulation.StartCopy("s0", "n0", /*is_clone=*/true);
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(30)));
+    EXPECT_FALSE(simulation.violation().ok());
+    EXPECT_THAT(simulation.ListServingNodes(), SizeIs(node_count + 1));
+  }
+}
+
 TEST(CatalogSimulationTest, AnOldCloneHidesNoChangeThatEtcdAndTheStoreAlsoLack) {
   for (int node_count = 3; node_count <= 6; ++node_count) {
     CatalogSimulation simulation(node_count, 0);

@@ -220,18 +220,30 @@ TEST_F(QueryPlanTest, DefersShardsForManyDenialsAsForExclusions) {
 }
 
 TEST_F(QueryPlanTest, ARepeatedScanHasAtLeastTheListsOfTheDiscardedOne) {
+  constexpr size_t kMinDiscardingDeniedCount = 51;
   std::map<size_t, size_t> list_counts_by_step;
+  size_t nearest_list_scan_count = 0;
   edit_scan_ = [&](ShardTask& task) {
-    // The deferred shard selects more lists than the model counts.
-    if (!task.groups.empty()) task.lists.resize(20, task.lists.back());
+    // The deferred shard selects more lists than the model counts, and than GetMinSampleSize.
+    if (!task.groups.empty()) task.lists.resize(task.lists.size() + 60, task.lists.back());
     list_counts_by_step[plan_.scan_step_count()] += task.lists.size();
+    if (task.lists.front().partition == 0) ++nearest_list_scan_count;
   };
-  RunPlan(/*list_count=*/8,
-          {.k = 200, .denied_count = 400, .is_denied = [](uint64_t id) { return id < 400; }},
-          /*uses_threshold=*/true);
-  EXPECT_EQ(plan_.answer().ids, MakeIdRange(400, 200));
-  ASSERT_GT(list_counts_by_step.size(), 1);
-  EXPECT_GE(list_counts_by_step.rbegin()->second, list_counts_by_step[0]);
+  // The repeated scan defers the shard again for the first counts, and ranks its lists for the
+  // rest.
+  for (size_t denied_count = kMinDiscardingDeniedCount - 1; denied_count <= 400; ++denied_count) {
+    SCOPED_TRACE(testing::Message() << "denied_count " << denied_count);
+    list_counts_by_step.clear();
+    nearest_list_scan_count = 0;
+    const auto is_denied = [=](uint64_t id) { return id < denied_count; };
+    RunPlan(/*list_count=*/8, {.k = 200, .denied_count = denied_count, .is_denied = is_denied},
+            /*uses_threshold=*/true);
+    ASSERT_EQ(plan_.answer().ids, MakeIdRange(denied_count, 200));
+    const bool has_discarded_scan = nearest_list_scan_count > 1;
+    ASSERT_EQ(has_discarded_scan, denied_count >= kMinDiscardingDeniedCount);
+    if (!has_discarded_scan) continue;
+    ASSERT_GE(list_counts_by_step.rbegin()->second, list_counts_by_step[0]);
+  }
 }
 
 TEST_F(QueryPlanTest, FindsTheIdsBehindADeniedRegion) {
