@@ -5,7 +5,7 @@ rows were cold. An offline epoch with exhaustive search took the latter to 231 w
 the loss of [the training](training-reach.md). The goals were 3.0 MB per query on `tower` 10M, 0.70 on `rec` and 0.38 on the preset.
 
 **This design was removed, and no goal was met.** Commit b2ab7c9 has it, 01c86cd its tests and documentation, and e9b41c1 a
-correction. Commit 275517b restored the training of 0.4.0, because [five tests failed](#why-it-was-removed) and no build of 10M rows
+correction. Commit 275517b restored the training of 0.4.0, because [eight tests failed](#why-it-was-removed) and no build of 10M rows
 had shown a gain. Reverting 275517b brings the design back. `list_training_benchmark` remains:
 
 ```
@@ -55,9 +55,10 @@ between the two commits, and the load was about twice as high for the second.
 | Test that fails at b2ab7c9 | What is known |
 | --- | --- |
 | `test_queries_without_the_noise_of_their_log_keep_the_tail_rule` | 1.85% of the queries fell 0.10 below the target. See below |
-| `test_small_kind_of_query_that_misses_the_target_is_corrected[0.05-1000]` | Not investigated |
+| `test_small_kind_of_query_that_misses_the_target_is_corrected[0.05-1000]`, `test_mild_drift_of_generated_queries_is_corrected` | Their setup no longer finds traffic that is hard enough: a recall of 0.886 where it needs under 0.87, and 272 queries where it needs over 300 |
+| `test_every_k_reaches_the_target_with_many_tied_distances`, `test_reshard_keeps_more_queries_on_one_node_and_the_promise` | Not investigated. Both pass after the revert |
 | `QueryPathTest.ScansFurtherWhenTheNearestIdsAreDenied` | It reads `repeated_scans` on node 0, which forwards the query with the new lists. The other nodes did repeat their scans |
-| `QueryPathTest.LeavesScansToOtherReplicasWhileADriveIsStalled`, `RefusesAnOverloadAndThenRecovers` | Not investigated. They have the same fixture, so forwarding is the first suspect |
+| `QueryPathTest.LeavesScansToOtherReplicasWhileADriveIsStalled`, `RefusesAnOverloadAndThenRecovers` | The second, like the test above, passes if its search has `is_forwarded`, which keeps it on node 0. The first was not investigated |
 
 The first comes at least partly from the constant value of results, which e9b41c1 removes. These are that test's data with five seeds,
 of which the test uses the first:

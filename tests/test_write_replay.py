@@ -50,6 +50,28 @@ def test_upserted_rows_get_an_attribute_that_the_export_adds(cluster):
     assert search_all_ids(client, "shop", filter={"price": 2}) == set()
 
 
+def test_written_rows_get_the_values_of_an_export_that_changes_a_type(cluster):
+    build_export(cluster, "types", {"brand": IDS}, attribute_columns="brand")
+    client = cluster.connect()
+    client.upsert("types", [1], VECTORS[:1], attributes={"brand": [7]})
+    client.update("types", [2], attributes={"brand": [7]})
+    build_export(cluster, "types", {"brand": ["b7"] * ROW_COUNT}, allow_schema_change=True)
+    assert search_all_ids(client, "types", filter={"brand": "b7"}) == set(range(ROW_COUNT))
+
+
+@pytest.mark.xfail(
+    reason="only automatic compactions are followed", strict=True, raises=AssertionError
+)
+def test_rollback_returns_to_the_previous_build_after_a_rebuilt_one_is_published(cluster):
+    build_export(cluster, "items", {})
+    build_export(cluster, "items", {"id": IDS + ROW_COUNT})
+    client = cluster.connect()
+    client.upsert("items", [1], VECTORS[:1])
+    for command in (["rebuild", "items"], ["publish", "items", 2], ["rollback", "items"]):
+        cluster.run(*command)
+    assert search_all_ids(client, "items") == set(range(ROW_COUNT))
+
+
 @pytest.mark.parametrize(
     ("index", "ids", "accepted_id", "refused_id"),
     [

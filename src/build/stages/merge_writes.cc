@@ -67,15 +67,20 @@ void CollectTypeKeys(std::string_view tuple,
 }
 
 // The rule of ProjectRecord for a value of another type, which is only known after route-writes.
-std::string ClearKeysOfOtherTypes(std::string_view tuple, const pb::BuildLayout& layout) {
+// Also returns the mask of the cleared columns.
+std::pair<std::string, uint32_t> ClearKeysOfOtherTypes(std::string_view tuple,
+                                                       const pb::BuildLayout& layout) {
   std::string result;
-  for (const std::string& type_key : layout.attribute_type_keys()) {
+  uint32_t cleared_mask = 0;
+  for (int column = 0; column < layout.attribute_type_keys_size(); ++column) {
+    const std::string& type_key = layout.attribute_type_keys(column);
     const std::string_view key = ConsumeKey(tuple);
     const bool has_other_type =
         !key.empty() && !type_key.empty() && GetKeyTypeName(key) != GetKeyTypeName(type_key);
     AppendKey(has_other_type ? "" : key, result).IgnoreError();
+    if (has_other_type) cleared_mask |= 1U << column;
   }
-  return result;
+  return {result, cleared_mask};
 }
 
 // A BLOB_ROUTED_WRITES payload has the varints of the revision, the kind and the column mask, the
@@ -139,8 +144,10 @@ absl::StatusOr<WriteOverlay> ReadBucketWrites(TaskContext& context, uint32_t buc
     ASSIGN_OR_RETURN(write.column_mask, ConsumeVarint(payload));
     ASSIGN_OR_RETURN(write.tuple,
                      ConsumeAttributeTuple(layout.attribute_type_keys_size(), payload));
-    const std::string tuple = ClearKeysOfOtherTypes(write.tuple, layout);
+    const auto [tuple, cleared_mask] = ClearKeysOfOtherTypes(write.tuple, layout);
     write.tuple = tuple;
+    // An export that changes the type of an attribute keeps its own values.
+    if (!context.spec().has_rebuilt_manifest()) write.column_mask &= ~cleared_mask;
     if (write.kind == pb::WRITE_KIND_UPSERT) {
       ASSIGN_OR_RETURN(write.id,
                        GetWriteFormat(write.kind, vector.size()).Consume(payload, vector));
