@@ -281,10 +281,10 @@ def test_distinct_queries_with_an_extreme_norm_do_not_fail_a_correction(start_cl
         # A node samples every request only up to 1,000 per second.
         time.sleep(0.001)
     wait_until(lambda: client.search("items", log[0], k=10, timeout=60).version > 1, timeout=120)
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), 10)[0], 10)
     # A correction omits extreme queries before its build, so only a requested build reports them.
     warnings = cluster.run_json("recalibrate", "items")["warnings"]
     assert any("norm is extreme" in warning for warning in warnings)
-    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), 10)[0], 10)
 
 
 def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(cluster, tmp_path):
