@@ -57,3 +57,42 @@ At 85% on 16 threads the chosen variant misses 0.02% of all queries and 0.2% of 
   thread's mean query, as before.
 - The first loop started a throttled batch scan before it took a waiting interactive query, and ran interactive queries one
   at a time beside a long batch scan. Both were found by reading.
+
+## Result
+
+`benchmarks.measure_node memory-goodput` on `rec`: 16 threads of an idle 32-core AMD VM, trials of 5 s, three alternating runs, each
+version on its own index. The candidate is this change on top of f9e88b8, so it also has the other changes since 0.4.0.
+
+| | 0.4.0 | Candidate |
+| --- | --- | --- |
+| Goodput | 6,499, 6,750, 6,417 | 14,748, 13,755, 14,259 |
+| Saturation | 13,447, 13,993, 13,286 | 17,343, 14,956, 17,274 |
+| Their ratio | 48%, 48%, 48% | 85%, 92%, 83% |
+| CPU ms per query | 1.08, 1.01, 1.01 | 1.00, 1.06, 1.00 |
+| Busy cores at the goodput | 7.0, 6.8, 6.4 | 14.7, 14.6, 14.2 |
+
+The candidate also failed two trials below its goodput, at 11,292 and 13,042 queries/s, and held both on the search's repetition.
+No trial of 60 s was run, and none on a disk or on 20 nodes.
+
+## The remaining gap
+
+At the goodput, 89% to 92% of the cores are busy, as in the simulation. A second whose popular queries are hard has up to 1.3 times
+the mean work, and a queue of 20 ms cannot carry that into the next second, so it must be refused. The machine's own speed also
+varied: the saturation rate differed by 16% between runs, and 16,812 queries/s had 10 misses in one trial and 1,188 in the next.
+One thread reaches only about 68% in the simulation, since a few consecutive hard queries fill the whole timeout.
+
+## Against the code before the change
+
+Three alternating runs of e171783, shortly before the change, and the candidate, on one index in memory. The machine was shared, so
+the runs vary widely. Trials took 10 s with four threads and 15 s on the reference node, and 2 s for saturation.
+
+| Node | Offered queries/s | Before | After |
+| --- | --- | --- | --- |
+| Four threads | Closed loop: answers/s | 985, 2820, 3395 | 1642, 3932, 3169 |
+| Four threads | 2,400: missed | 68.903%, 23.245%, 0.346% | 49.198%, 1.678%, 0.046% |
+| Four threads | 3,200: missed | 67.974%, 36.008%, 10.255% | 52.930%, 2.660%, 0.581% |
+| Four threads | 12,000: answers/s (mean ms) | 662 (12.6), 3230 (7.1), 1722 (10.1) | 2200 (6.8), 4445 (4.4), 3494 (5.2) |
+| Reference | Closed loop: answers/s | 686, 772, 759 | 641, 632, 528 |
+| Reference | 350: missed | 2.216%, 3.123%, 4.081% | 1.051%, 2.032%, 6.274% |
+| Reference | 550: missed | 12.466%, 6.648%, 16.983% | 8.690%, 9.587%, 10.504% |
+| Reference | 2,400: answers/s (mean ms) | 862 (5.0), 738 (5.5), 591 (7.5) | 707 (4.7), 666 (4.9), 735 (4.6) |
