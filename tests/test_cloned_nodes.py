@@ -80,9 +80,18 @@ def test_original_that_is_cut_off_with_a_peer_serves_no_denied_id(index, tmp_pat
         denial = cluster.run("deny", index.name, denied_id, check=False)
         for name in ("controller0", "node0", "node3"):
             cluster.kill(name)
+        log_path = cluster.directory / "node1/log"
+        log_offset, served_ids = log_path.stat().st_size, []
         for name in ("node1", "node2"):
             cluster.resume(name)
-        served_ids = wait_until(lambda: search_ids(index, "node1"))
+
+        def has_answered_or_detected_clone():
+            # A message that was buffered during the pause can tell the original of its clone.
+            is_detected = b"node.id node1 belongs to" in log_path.read_bytes()[log_offset:]
+            served_ids.extend(search_ids(index, "node1"))
+            return served_ids or is_detected
+
+        wait_until(has_answered_or_detected_clone)
     assert denial.returncode != 0 or denied_id not in served_ids
     assert "node node1 is indistinguishable from a clone" in denial.stderr
 
