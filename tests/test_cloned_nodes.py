@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 import uuid
 
 import pytest
@@ -92,6 +93,10 @@ def test_original_that_is_cut_off_with_a_peer_serves_no_denied_id(index, tmp_pat
             return served_ids or is_detected
 
         wait_until(has_answered_or_detected_clone)
+        # A stale answer could follow the detection, so keep querying for longer than a lease.
+        deadline = time.monotonic() + 20
+        while not served_ids and time.monotonic() < deadline:
+            served_ids.extend(search_ids(index, "node1"))
     assert denial.returncode != 0 or denied_id not in served_ids
     assert "node node1 is indistinguishable from a clone" in denial.stderr
 
