@@ -9,11 +9,11 @@ import numpy.typing as npt
 from flashvec._columns import Column, convert_to_array, is_integer_type, read_column
 from flashvec._errors import InvalidArgumentError
 from flashvec._raw_messages import derive_raw_message_type
-from flashvec.v1 import write_service_pb2
+from flashvec.v1 import search_pb2
 
 Array = npt.NDArray[Any]
 
-_RawAttributeValues = derive_raw_message_type(write_service_pb2.AttributeValues)
+_RawAttributeValues = derive_raw_message_type(search_pb2.AttributeValues)
 # The last is the type of `pandas.NA`.
 _NULL_TYPE_NAMES = ("NoneType", "NAType")
 # A larger float may be a rounded integer.
