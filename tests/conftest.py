@@ -49,6 +49,7 @@ DISTRIBUTED_FILE_NAMES = (
     "test_acknowledged_changes.py",
     "test_node_availability.py",
     "test_serving_faults.py",
+    "test_write_faults.py",
 )
 
 

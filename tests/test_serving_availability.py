@@ -13,7 +13,7 @@ from harness.command import ENVIRONMENT
 from harness.served_index import ServedIndex
 from history.checker import TRANSIENT_CODES
 from serving_faults.interactive_client import InteractiveClient
-from test_serving_faults import UNSHARE_COMMAND, require_namespaces
+from serving_faults.launcher import UNSHARE_COMMAND, require_namespaces
 
 
 def test_queries_are_answered_in_every_round_of_faults(tmp_path):

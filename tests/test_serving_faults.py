@@ -3,15 +3,7 @@
 FLASHVEC_FAULT_SEED selects another schedule order, other targets and other operator actions.
 """
 
-import os
-import shutil
-import subprocess
-import sys
-
-import pytest
-
-from harness import BINARY, REPOSITORY, wait_until
-from harness.command import ENVIRONMENT
+from harness import BINARY, wait_until
 from history.checker import Checker, summarize_history
 from history.clients import Target
 from history.events import History, Operation
@@ -20,18 +12,14 @@ from history.recorder import Recorder
 from history.reference import record_reference_answers
 from history.workload import Workload
 from serving_faults.cluster import SETTINGS
+from serving_faults.launcher import SEED, UNSHARE_COMMAND, require_namespaces, run_schedule
 
-SEED = os.environ.get("FLASHVEC_FAULT_SEED", "1")
-# The firewall rules, mounts and processes of a schedule exist only inside these namespaces.
-UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 # On a loaded machine, a thread of the recorder can wait this long to see an outcome.
 DEADLINE_TOLERANCE_SECONDS = 1.0
 
 
 def check_schedule(schedule, directory, prefix=()):
-    command = [*prefix, sys.executable, "-m", "serving_faults", schedule, directory, "--seed", SEED]
-    python_path = os.pathsep.join(str(REPOSITORY / name) for name in (".", "python", "tests"))
-    subprocess.run(command, env=ENVIRONMENT | {"PYTHONPATH": python_path}, check=True)
+    run_schedule("serving_faults", schedule, directory, prefix)
     check_history(History.read_file(directory / "history.jsonl"))
 
 
@@ -40,16 +28,6 @@ def check_history(history):
     assert Checker(history, DEADLINE_TOLERANCE_SECONDS).find_violations()[:10] == []
     for operation in history.get_events(Operation):
         assert not (operation.name.startswith("build") and operation.error), operation
-
-
-def require_namespaces(*options):
-    for tool in ("unshare", "ip", "nft"):
-        if not shutil.which(tool):
-            pytest.skip(f"{tool} is not installed")
-    command = [*UNSHARE_COMMAND, *options, "nft", "list", "ruleset"]
-    process = subprocess.run(command, capture_output=True, text=True)
-    if process.returncode != 0:
-        pytest.skip(f"needs root, namespaces and nftables: {process.stderr}")
 
 
 def test_process_and_disk_faults(tmp_path):

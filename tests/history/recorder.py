@@ -1,11 +1,9 @@
 """Runs the clients and the operators concurrently against a cluster."""
 
-import concurrent.futures
 import functools
 import random
-import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Self
 
 from flashvec._connection import read_config
@@ -19,6 +17,7 @@ from history.clients import (
     Target,
 )
 from history.events import History, Operation, Recovery, Search, Stall, get_time
+from history.loops import LoopGroup
 from history.operations import Operator, Role
 from history.workload import SNAPSHOT_COUNT
 
@@ -43,8 +42,7 @@ class Recorder:
         has_builder = any("build_and_publish" in role.actions for role in roles)
         self._initial_version_count = 1 if has_builder else SNAPSHOT_COUNT
         self._clients: list[RecordingClient] = []
-        self._stop_event = threading.Event()
-        self._futures: list[concurrent.futures.Future[None]] = []
+        self._loops = LoopGroup()
 
     def __enter__(self) -> Self:
         target, history = self._target, self._history
@@ -62,23 +60,20 @@ class Recorder:
             NativeClient(target, history),
             NewPythonClient(target, history),
         ]
-        self._start_loop(self._record_stall, 0)
+        self._loops.start_loop(self._record_stall, 0)
         for operator in self._operators:
-            self._start_loop(operator.run_next_action, operator.role.action_interval)
+            self._loops.start_loop(operator.run_next_action, operator.role.action_interval)
         for index, client in enumerate(self._clients):
             reconnects = isinstance(client, NativeClient | NewPythonClient)
-            self._start_loop(
+            self._loops.start_loop(
                 functools.partial(client.send_requests, random.Random(f"{self._seed} {index}")),
                 NEW_CLIENT_INTERVAL_SECONDS if reconnects else REQUEST_INTERVAL_SECONDS,
             )
         return self
 
     def __exit__(self, exception_type: object, *exception: object) -> None:
-        self._stop_event.set()
-        # After an exception, a fault that is still in effect may block the operator.
+        self._loops.__exit__(exception_type)
         if exception_type is None:
-            for future in self._futures:
-                future.result()
             for client in self._clients:
                 client.close()
             for operator in self._operators:
@@ -117,19 +112,3 @@ class Recorder:
         time.sleep(STALL_INTERVAL_SECONDS)
         if get_time() - start_time > 2 * STALL_INTERVAL_SECONDS:
             self._history.add_event(Stall(start_time + STALL_INTERVAL_SECONDS, get_time()))
-
-    def _start_loop(self, step: Callable[[], None], interval_seconds: float) -> None:
-        future: concurrent.futures.Future[None] = concurrent.futures.Future()
-
-        def run_loop() -> None:
-            try:
-                while not self._stop_event.wait(interval_seconds):
-                    step()
-            except Exception as error:
-                future.set_exception(error)
-            else:
-                future.set_result(None)
-
-        self._futures.append(future)
-        # Unlike an executor's thread, a daemon thread does not delay the exit of the process.
-        threading.Thread(target=run_loop, daemon=True).start()

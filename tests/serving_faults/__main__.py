@@ -1,6 +1,6 @@
 """Records the history of one seeded fault schedule in DIRECTORY/history.jsonl.
 
-`network` and `clocks` must run as root, under UNSHARE_COMMAND of test_serving_faults.py.
+`network` and `clocks` must run as root, under UNSHARE_COMMAND of launcher.py.
 """
 
 import argparse
@@ -29,10 +29,7 @@ from serving_faults.schedules import SCHEDULES
 def run_round(cluster, recorder, fault_round, generator):
     """Holds the faults until leases have expired and the cluster has made progress despite them."""
     with contextlib.ExitStack() as stack:
-        for fault, select_targets in fault_round.faults:
-            for name in select_targets(generator):
-                print(f"{get_time():.3f} {fault.__name__} {name}", flush=True)
-                stack.enter_context(fault(cluster, name, generator))
+        fault_round.start_faults(stack, cluster, generator)
         epoch = recorder.get_epoch()
         time.sleep(LEASE_SECONDS * generator.uniform(1, 2))
         if not fault_round.blocks_operator:

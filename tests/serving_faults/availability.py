@@ -1,6 +1,6 @@
 """Checks the availability in each round of faults, one of which lasts for over a minute.
 
-Must run as root, under UNSHARE_COMMAND of test_serving_faults.py. No limit depends on speed.
+Must run as root, under UNSHARE_COMMAND of launcher.py. No limit depends on speed.
 """
 
 import argparse

@@ -31,7 +31,7 @@ SETTINGS = {
 
 
 class FaultCluster(Cluster):
-    def __init__(self, directory, list_cache_mb):
+    def __init__(self, directory, list_cache_mb, settings=None):
         super().__init__(
             directory,
             nodes=len(NODES),
@@ -42,7 +42,7 @@ class FaultCluster(Cluster):
             drive_size_mb=16,
             drive_directory=Path(directory, "drives"),
             list_cache_mb=list_cache_mb,
-            settings=SETTINGS,
+            settings=SETTINGS | (settings or {}),
         )
 
     def get_drive_directory(self, node_name):

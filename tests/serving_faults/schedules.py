@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from history.events import get_time
 from serving_faults import faults
 from serving_faults.cluster import CONTROLLERS, ETCD_MEMBERS, NODES, WORKERS
 
@@ -12,6 +13,13 @@ class Round:
     faults: list
     # Otherwise, the faults last until a change of the index is acknowledged.
     blocks_operator: bool = False
+
+    def start_faults(self, stack, cluster, generator):
+        """They end when the ExitStack `stack` closes."""
+        for fault, select_targets in self.faults:
+            for name in select_targets(generator):
+                print(f"{get_time():.3f} {fault.__name__} {name}", flush=True)
+                stack.enter_context(fault(cluster, name, generator))
 
 
 def select_any(names):

@@ -1,0 +1,132 @@
+"""The checker of write histories accepts a correct one, and reports each planted error."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from write_history.checker import find_violations
+from write_history.events import Change, History, Search, Write
+from write_history.workload import DENIED_IDS, REQUESTS, RowModel, generate_vectors
+
+
+def create_change(operation, ids):
+    generator = np.random.default_rng(len(ids))
+    flags = generator.integers(2, size=len(ids))
+    return Change(operation, np.array(ids), generate_vectors(generator, len(ids)), flags)
+
+
+CHANGES = [
+    create_change("upsert", range(2000, 5000)),
+    create_change("update", range(1500, 2500)),
+    create_change("delete", range(1900, 2100)),
+]
+WRITES = [
+    Write("writer", revision, revision + 0.5, revision, f"call {revision}", change)
+    for revision, change in enumerate(CHANGES, start=1)
+]
+
+
+def create_searches(changes=CHANGES, revision=3, start_time=4, client="reader", hidden_ids=()):
+    """Answers every request exactly, after `changes`. Unfiltered searches skip `hidden_ids`."""
+    model = RowModel()
+    for change in changes:
+        model.apply_change(change)
+    searches = []
+    for index, request in enumerate(REQUESTS):
+        ids = np.setdiff1d(model.find_eligible_ids(request), () if request.filter else hidden_ids)
+        ids = ids[np.argsort(model.compute_distances(request, ids))[: request.k]]
+        distances = model.compute_distances(request, ids)
+        times = (start_time, start_time + 0.1)
+        searches.append(Search(client, *times, revision, 1, index, 0, ids, distances))
+    return searches
+
+
+def list_failed_checks(searches, writes=WRITES, errors=()):
+    history = History(list(writes), searches, errors=list(errors))
+    return {violation.check for violation in find_violations(history)}
+
+
+def test_correct_history_passes():
+    stale_searches = create_searches(CHANGES[:1], 1, start_time=12, client="other")
+    repetition = replace(WRITES[0], start_time=8, end_time=9)
+    errors = [("write", "UNAVAILABLE", "")]
+    assert not list_failed_checks(create_searches() + stale_searches, [*WRITES, repetition], errors)
+
+
+@pytest.mark.parametrize("lost_index", range(len(CHANGES)))
+def test_lost_write(lost_index):
+    changes = CHANGES[:lost_index] + CHANGES[lost_index + 1 :]
+    assert "ineligible_row" in list_failed_checks(create_searches(changes))
+
+
+def test_one_lost_row():
+    changes = [*CHANGES, create_change("delete", [4500])]
+    assert list_failed_checks(create_searches(changes)) == {"completeness"}
+
+
+def test_one_revived_row():
+    changes = [*CHANGES, create_change("upsert", [2000])]
+    assert list_failed_checks(create_searches(changes)) == {"ineligible_row"}
+
+
+def test_denied_row():
+    searches = create_searches()
+    searches[0].ids[-1] = DENIED_IDS[30]
+    assert list_failed_checks(searches) == {"ineligible_row"}
+
+
+def test_upsert_that_keeps_the_old_vectors():
+    upsert = replace(CHANGES[0], vectors=RowModel().vectors[CHANGES[0].ids])
+    assert "vector" in list_failed_checks(create_searches([upsert, *CHANGES[1:]]))
+
+
+def test_low_recall():
+    assert list_failed_checks(create_searches(hidden_ids=range(1900))) == {"recall"}
+    assert list_failed_checks(create_searches(hidden_ids=range(4500, 5000))) == {"upserted_recall"}
+
+
+def test_answers_that_differ():
+    search = create_searches()[0]
+    other_search = replace(search, distances=np.nextafter(search.distances, np.float32(0)))
+    assert list_failed_checks([search, other_search]) == {"determinism"}
+
+
+@pytest.mark.parametrize(
+    ("client", "start_time", "check"),
+    [
+        ("other", 14, "staleness"),
+        ("writer", 5, "read_your_writes"),
+        ("reader", 5, "monotonic_reads"),
+    ],
+)
+def test_old_revision(client, start_time, check):
+    searches = create_searches() + create_searches(CHANGES[:2], 2, start_time, client)
+    assert list_failed_checks(searches) == {check}
+
+
+def test_ignored_min_revision():
+    search = replace(create_searches(CHANGES[:2], 2)[0], min_revision=3)
+    assert list_failed_checks([search]) == {"min_revision"}
+
+
+def test_revision_that_no_call_has_written():
+    assert list_failed_checks(create_searches(revision=4)) == {"unknown_revision"}
+    assert list_failed_checks(create_searches(start_time=2)) == {"unknown_revision"}
+
+
+@pytest.mark.parametrize(
+    ("fields", "check"),
+    [
+        ({"request_id": "new", "revision": 3}, "log"),
+        ({"request_id": "new", "revision": 5}, "log"),
+        ({"revision": 4}, "repetition"),
+        ({"request_id": "new", "revision": 4, "start_time": 0, "end_time": 0.5}, "write_order"),
+    ],
+)
+def test_invalid_acknowledgement(fields, check):
+    assert list_failed_checks([], [*WRITES, replace(WRITES[-1], **fields)]) == {check}
+
+
+def test_error_that_no_fault_explains():
+    assert list_failed_checks([], errors=[("search", "DATA_LOSS", "")]) == {"error"}

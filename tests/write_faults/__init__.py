@@ -1,0 +1,1 @@
+"""Fault schedules for a cluster that receives writes."""
