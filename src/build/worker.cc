@@ -54,7 +54,8 @@ class PollingWorker final : public Worker {
         store_(std::move(store)) {
     threads_.emplace_back([this] { SendHeartbeats(); });
     for (size_t index = 0; index < options_.thread_count; ++index) {
-      threads_.emplace_back([this] { RunTasks(); });
+      threads_.emplace_back([this] { RunTasks(/*is_auxiliary=*/false); });
+      if (index % 2 == 0) threads_.emplace_back([this] { RunTasks(/*is_auxiliary=*/true); });
     }
   }
 
@@ -65,17 +66,17 @@ class PollingWorker final : public Worker {
     return {.request_timeout = kRequestTimeout, .stop_token = shutdown_.get_token()};
   }
 
-  void RunTasks() {
+  void RunTasks(bool is_auxiliary) {
     absl::Status mismatch;
     while (true) {
-      const absl::Status status = RunTasksUntilError(mismatch);
+      const absl::Status status = RunTasksUntilError(is_auxiliary, mismatch);
       if (!SleepUnlessStopped(kErrorDelay, shutdown_.get_token())) return;
       spdlog::warn("cannot acquire a task: {}", status.ToString());
     }
   }
 
   // `mismatch` is the last result of CheckController, which `status` shows.
-  absl::Status RunTasksUntilError(absl::Status& mismatch) {
+  absl::Status RunTasksUntilError(bool is_auxiliary, absl::Status& mismatch) {
     pb::HeartbeatRequest heartbeat;
     *heartbeat.mutable_worker() = identity_;
     heartbeat.mutable_worker()->set_error(mismatch.message());
@@ -85,6 +86,7 @@ class PollingWorker final : public Worker {
 
     pb::AcquireTaskRequest request;
     *request.mutable_worker() = identity_;
+    request.set_is_auxiliary(is_auxiliary);
     while (mismatch.ok() && !shutdown_.stop_requested()) {
       ASSIGN_OR_RETURN(const pb::AcquireTaskResponse response,
                        controller_->Call(&Stub::AcquireTask, request, GetCallOptions()));

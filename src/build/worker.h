@@ -22,7 +22,8 @@ struct WorkerOptions {
   std::string id;
   // "host:port" of every controller.
   std::vector<std::string> controller_addresses;
-  // Tasks that run at once, each on one thread and within the build's memory limit.
+  // Tasks that run at once, each on one thread and within the build's memory limit. Half as many
+  // auxiliary threads run the tasks of small builds beside those of large ones.
   size_t thread_count = 1;
   // Tests replace it.
   std::function<absl::StatusOr<pb::TaskResult>(const pb::Task&, std::string_view, ObjectStore&,

@@ -101,6 +101,8 @@ void StageBuilder::SerializeBlobs(uint32_t task_index) {
 
 StagePlan StageBuilder::Finish() {
   plan_.name = GetStageName(kind_);
+  plan_.vector_bytes =
+      history_.layout().vector_count() * history_.layout().dimension() * sizeof(float);
   const ProgressRange progress = EstimateProgress(history_, kind_);
   plan_.progress_begin = progress.begin;
   plan_.progress_end = progress.end;

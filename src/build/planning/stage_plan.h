@@ -30,6 +30,8 @@ struct StagePlan {
   // tasks[i] has the id {number of complete stages, i}. Empty only if `manifest` is set.
   std::vector<pb::Task> tasks;
   std::vector<TransientInput> transient_inputs;
+  // The build's vectors as float32; 0 until the first stage has counted them.
+  uint64_t vector_bytes = 0;
   // The estimated share of the build's work that is done at the start and at the end of the stage.
   double progress_begin = 0;
   double progress_end = 0;

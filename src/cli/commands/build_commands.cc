@@ -10,6 +10,7 @@
 #include "cli/commands/change_call.h"
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
+#include "control/scheduling/stage_share.h"
 #include "index/metric.h"
 #include "index/recall_promise.h"
 #include "util/status_macros.h"
@@ -312,6 +313,11 @@ void AddCommonOptions(CLI::App& command, BuildArguments& arguments) {
       "Accept --queries that appear to be from another embedding space");
   command.add_option("--request-id", *request.mutable_request_id(),
                      "Repeating the command with this id follows the same build, unless it failed");
+  command
+      .add_option_function<uint32_t>(
+          "--priority", [&request](uint32_t priority) { request.set_priority(priority); },
+          "Concurrent builds get worker threads in proportion to this (default 10)")
+      ->check(MakeRangeValidator(1, kMaxBuildPriority));
   command.add_flag("--detach", arguments.detach, "Return once the build has started");
 }
 

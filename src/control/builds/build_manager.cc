@@ -268,6 +268,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   v1::BuildInfo& info = *record.mutable_info();
   info.set_index(request.index());
   info.set_model_tag(request.model_tag());
+  if (request.priority() > kMaxBuildPriority) {
+    return absl::InvalidArgumentError(absl::StrFormat("priority is %d; it must be at most %d",
+                                                      request.priority(), kMaxBuildPriority));
+  }
+  info.set_priority(request.priority());
   info.set_compacted_version(record.compacted_version());
   info.set_state(v1::BUILD_STATE_RUNNING);
   info.set_start_unix_seconds(std::time(nullptr));

@@ -108,11 +108,13 @@ class PollReactor final : public grpc::ServerUnaryReactor {
               pb::AcquireTaskResponse& response)
       : manager_(std::move(manager)),
         poll_id_(manager_->dispatcher().StartPoll(
-            request.worker(), [this, &response](pb::AcquireTaskResponse result) {
+            request.worker(),
+            [this, &response](pb::AcquireTaskResponse result) {
               response = std::move(result);
               *response.mutable_controller() = GetControllerIdentity(*manager_);
               Finish(grpc::Status::OK);
-            })) {}
+            },
+            request.is_auxiliary())) {}
 
   void OnCancel() override { manager_->dispatcher().CancelPoll(poll_id_); }
   void OnDone() override { delete this; }

@@ -106,8 +106,10 @@ class StageRunner {
     planning_failure_count_ = 0;
     throttled_count_ = 0;
     collector_.StartStage(plan, stop_token_);
+    StageShare share = {.vector_bytes = plan.vector_bytes};
+    if (build_.info().priority() != 0) share.priority = build_.info().priority();
     StageSchedule schedule(context_.options, GetStagePrefix(spec_.object_prefix(), stage_index),
-                           std::move(plan.tasks), build_.info().stages(stage_index));
+                           std::move(plan.tasks), build_.info().stages(stage_index), share);
 
     std::vector<absl::Status> damage_errors;
     RETURN_IF_ERROR(

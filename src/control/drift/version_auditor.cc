@@ -194,8 +194,9 @@ absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,
   statistics.set_name(plan.name);
   statistics.set_attempt_seconds(attempt_seconds_);
   statistics.set_cpu_seconds(cpu_seconds_);
-  StageSchedule schedule(context_.options, absl::StrCat(object_prefix, "/attempts/", plan.name),
-                         std::move(plan.tasks), statistics);
+  StageSchedule schedule(
+      context_.options, absl::StrCat(object_prefix, "/attempts/", plan.name), std::move(plan.tasks),
+      statistics, {.vector_bytes = summary_.vector_count() * summary_.dimension() * sizeof(float)});
   StageResults results;
   RETURN_IF_ERROR(
       context_.dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {

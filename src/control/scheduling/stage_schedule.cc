@@ -47,9 +47,11 @@ Duration GetRetryDelay(const BuildControlOptions& options, uint32_t failure_coun
 }
 
 StageSchedule::StageSchedule(const BuildControlOptions& options, std::string stage_prefix,
-                             std::vector<pb::Task> tasks, v1::BuildStage statistics)
+                             std::vector<pb::Task> tasks, v1::BuildStage statistics,
+                             StageShare share)
     : options_(options),
       stage_prefix_(std::move(stage_prefix)),
+      share_(share),
       unfinished_task_count_(tasks.size()),
       pending_tasks_(tasks.size()),
       update_{.statistics = std::move(statistics)} {

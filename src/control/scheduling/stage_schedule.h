@@ -19,6 +19,7 @@
 
 #include "control/scheduling/build_options.h"
 #include "control/scheduling/retry_policy.h"
+#include "control/scheduling/stage_share.h"
 #include "flashvec/internal/worker_service.pb.h"
 #include "flashvec/v1/build_service.pb.h"
 #include "util/clock.h"
@@ -70,7 +71,7 @@ class StageSchedule {
 
   // Attempts write below `stage_prefix`. The counters continue from `statistics`.
   StageSchedule(const BuildControlOptions& options, std::string stage_prefix,
-                std::vector<pb::Task> tasks, v1::BuildStage statistics);
+                std::vector<pb::Task> tasks, v1::BuildStage statistics, StageShare share = {});
 
   // StartAttempt returns nullopt for a worker with fewer idle threads. kNoAssignableTask if it does
   // so for every worker.
@@ -98,6 +99,7 @@ class StageSchedule {
   // True once every task has a result or a damaged input, or `failure()` is not OK.
   bool IsFinished() const { return unfinished_task_count_ == 0 || !failure_.ok(); }
   const std::string& stage_prefix() const { return stage_prefix_; }
+  const StageShare& share() const { return share_; }
   const absl::Status& failure() const { return failure_; }
   const absl::flat_hash_map<uint64_t, Attempt>& attempts() const { return attempts_; }
 
@@ -129,6 +131,7 @@ class StageSchedule {
 
   const BuildControlOptions options_;
   const std::string stage_prefix_;
+  const StageShare share_;
   std::vector<TaskState> tasks_;
   size_t unfinished_task_count_;
   // An unfinished task is in exactly one of these three.

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 namespace flashvec {
@@ -28,6 +29,13 @@ struct IdleWorker {
 bool IsPreferred(const IdleWorker& left, const IdleWorker& right) {
   return std::tie(left.failure_count, *left.host_attempt_count) <
          std::tie(right.failure_count, *right.host_attempt_count);
+}
+
+// The first one is the furthest below its share of the attempts.
+void SortByShare(std::vector<StageSchedule*>& schedules) {
+  std::ranges::stable_sort(schedules, {}, [](const StageSchedule* schedule) {
+    return static_cast<double>(schedule->attempts().size()) / schedule->share().priority;
+  });
 }
 
 }  // namespace
@@ -61,14 +69,16 @@ absl::Status TaskDispatcher::RunStage(StageSchedule schedule, const std::stop_to
   return status;
 }
 
-uint64_t TaskDispatcher::StartPoll(const pb::WorkerIdentity& worker, PollCallback callback) {
+uint64_t TaskDispatcher::StartPoll(const pb::WorkerIdentity& worker, PollCallback callback,
+                                   bool is_auxiliary) {
   const std::lock_guard lock(mutex_);
   workers_.RecordContact(worker, UpdateTime());
-  workers_.RecordPoll(worker.session_id());
+  if (!is_auxiliary) workers_.RecordPoll(worker.session_id());
   const uint64_t poll_id = next_poll_id_++;
-  polls_[poll_id] = {.session_id = worker.session_id(),
-                     .end_time = now_ + std::min(options_.task_lease / 3, kMaxPollDuration),
-                     .callback = std::move(callback)};
+  (is_auxiliary ? auxiliary_polls_ : polls_)[poll_id] = {
+      .session_id = worker.session_id(),
+      .end_time = now_ + std::min(options_.task_lease / 3, kMaxPollDuration),
+      .callback = std::move(callback)};
   if (is_stopped_) EndPoll(poll_id, std::nullopt);
   AssignTasks();
   return poll_id;
@@ -76,8 +86,9 @@ uint64_t TaskDispatcher::StartPoll(const pb::WorkerIdentity& worker, PollCallbac
 
 void TaskDispatcher::CancelPoll(uint64_t poll_id) {
   const std::lock_guard lock(mutex_);
-  const auto poll = polls_.find(poll_id);
-  if (poll == polls_.end()) return;
+  const std::map<uint64_t, Poll>& polls = SelectPollMap(poll_id);
+  const auto poll = polls.find(poll_id);
+  if (poll == polls.end()) return;
   workers_.RecordDisconnect(poll->second.session_id, UpdateTime());
   EndPoll(poll_id, std::nullopt);
 }
@@ -133,7 +144,9 @@ uint64_t TaskDispatcher::CountLiveThreads() {
 void TaskDispatcher::Stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
-  while (!polls_.empty()) EndPoll(polls_.begin()->first, std::nullopt);
+  for (const auto* polls : {&polls_, &auxiliary_polls_}) {
+    while (!polls->empty()) EndPoll(polls->begin()->first, std::nullopt);
+  }
 }
 
 void TaskDispatcher::HandleTick() {
@@ -141,8 +154,10 @@ void TaskDispatcher::HandleTick() {
   UpdateTime();
   for (StageSchedule* schedule : schedules_) schedule->AdvanceTime(now_);
   AssignTasks();
-  while (!polls_.empty() && polls_.begin()->second.end_time <= now_) {
-    EndPoll(polls_.begin()->first, std::nullopt);
+  for (const auto* polls : {&polls_, &auxiliary_polls_}) {
+    while (!polls->empty() && polls->begin()->second.end_time <= now_) {
+      EndPoll(polls->begin()->first, std::nullopt);
+    }
   }
   workers_.RemoveDownWorkers(now_);
 }
@@ -159,6 +174,12 @@ void TaskDispatcher::AssignTasks() {
     schedule->ConfirmMissingInputs(
         [&](const FailedTask& task) { return GetRetryPolicy(*schedule).HasUntriedWorker(task); });
   }
+  AssignRegularThreads();
+  SortByShare(schedules_);
+  for (StageSchedule* schedule : schedules_) AssignAuxiliaryThreads(*schedule);
+}
+
+void TaskDispatcher::AssignRegularThreads() {
   if (polls_.empty() || GetMinThreadCount() == kNoAssignableTask) return;
   absl::node_hash_map<std::string_view, uint32_t> host_attempt_counts;
   if (polls_.size() > 1) {
@@ -195,6 +216,26 @@ void TaskDispatcher::AssignTasks() {
       idle_thread_counts[worker.session_id] -= 1 + assignment->task().extra_thread_count();
       ++*worker.host_attempt_count;
       EndPoll(worker.poll_id, std::move(assignment));
+    }
+  }
+}
+
+void TaskDispatcher::AssignAuxiliaryThreads(StageSchedule& schedule) {
+  if (auxiliary_polls_.empty() || schedule.GetMinThreadCount() != 1) return;
+  absl::flat_hash_set<uint64_t> session_ids;
+  for (const StageSchedule* other : schedules_) {
+    if (!CanRunBeside(schedule.share(), other->share())) continue;
+    for (const auto& [attempt_id, attempt] : other->attempts())
+      session_ids.insert(attempt.session_id);
+  }
+  if (session_ids.empty()) return;
+  for (auto position = auxiliary_polls_.begin();
+       position != auxiliary_polls_.end() && schedule.GetMinThreadCount() == 1;) {
+    const auto& [poll_id, poll] = *position++;
+    if (!session_ids.contains(poll.session_id)) continue;
+    if (auto assignment =
+            schedule.StartAttempt(MakeCandidate(schedule, poll.session_id, 1), now_)) {
+      EndPoll(poll_id, std::move(assignment));
     }
   }
 }
@@ -254,14 +295,13 @@ bool TaskDispatcher::IsWorkerReserved(
 
 std::optional<pb::Assignment> TaskDispatcher::StartAttempt(
     uint64_t session_id, const absl::flat_hash_map<uint64_t, uint32_t>& idle_thread_counts) {
-  std::ranges::stable_sort(
-      schedules_, {}, [](const StageSchedule* schedule) { return schedule->attempts().size(); });
+  SortByShare(schedules_);
   for (auto position = schedules_.begin(); position != schedules_.end(); ++position) {
     StageSchedule& schedule = **position;
     const auto worker = MakeCandidate(schedule, session_id, idle_thread_counts.at(session_id));
     if (worker.idle_thread_count == 0) continue;
     if (auto assignment = schedule.StartAttempt(worker, now_)) {
-      // Stages with equally many attempts take turns, which matters with a single worker.
+      // Stages that tie take turns, which matters with a single worker.
       std::rotate(position, position + 1, schedules_.end());
       return assignment;
     }
@@ -270,11 +310,15 @@ std::optional<pb::Assignment> TaskDispatcher::StartAttempt(
   return std::nullopt;
 }
 
+std::map<uint64_t, TaskDispatcher::Poll>& TaskDispatcher::SelectPollMap(uint64_t poll_id) {
+  return polls_.contains(poll_id) ? polls_ : auxiliary_polls_;
+}
+
 void TaskDispatcher::EndPoll(uint64_t poll_id, std::optional<pb::Assignment> assignment) {
   pb::AcquireTaskResponse response;
   response.set_heartbeat_interval_seconds(ToSeconds(options_.task_lease) / kHeartbeatsPerLease);
   if (assignment) *response.mutable_assignment() = *std::move(assignment);
-  polls_.extract(poll_id).mapped().callback(std::move(response));
+  SelectPollMap(poll_id).extract(poll_id).mapped().callback(std::move(response));
 }
 
 StageSchedule* TaskDispatcher::FindSchedule(uint64_t attempt_id) const {

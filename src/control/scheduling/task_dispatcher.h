@@ -20,7 +20,7 @@
 namespace flashvec {
 
 // Exists for one term of leadership, entirely in memory: no worker call waits for I/O. Concurrent
-// builds get equal numbers of workers. Thread-safe.
+// stages share the workers by their StageShare. Thread-safe.
 class TaskDispatcher {
  public:
   // Runs under the dispatcher's lock, so it must neither block nor call the dispatcher.
@@ -37,7 +37,8 @@ class TaskDispatcher {
 
   // The methods of WorkerService. `callback` runs exactly once, possibly before StartPoll returns.
   // It returns an id for CancelPoll, which does nothing if the poll has ended.
-  uint64_t StartPoll(const pb::WorkerIdentity& worker, PollCallback callback);
+  uint64_t StartPoll(const pb::WorkerIdentity& worker, PollCallback callback,
+                     bool is_auxiliary = false);
   void CancelPoll(uint64_t poll_id);
   pb::HeartbeatResponse HandleHeartbeat(const pb::HeartbeatRequest& request);
   void HandleReport(const pb::AttemptReport& report);
@@ -65,6 +66,8 @@ class TaskDispatcher {
   // The remaining methods require `mutex_`.
   TimePoint UpdateTime();
   void AssignTasks();
+  void AssignRegularThreads();
+  void AssignAuxiliaryThreads(StageSchedule& schedule);
   uint32_t GetMinThreadCount() const;
   // By session: the threads that poll, less those whose memory a running attempt uses.
   absl::flat_hash_map<uint64_t, uint32_t> CountIdleThreads() const;
@@ -78,6 +81,8 @@ class TaskDispatcher {
                         const absl::flat_hash_map<uint64_t, uint32_t>& idle_thread_counts);
   std::optional<pb::Assignment> StartAttempt(
       uint64_t session_id, const absl::flat_hash_map<uint64_t, uint32_t>& idle_thread_counts);
+  // The map that has `poll_id`, if any does.
+  std::map<uint64_t, Poll>& SelectPollMap(uint64_t poll_id);
   void EndPoll(uint64_t poll_id, std::optional<pb::Assignment> assignment);
   StageSchedule* FindSchedule(uint64_t attempt_id) const;
   absl::flat_hash_map<uint64_t, uint32_t> CountAttemptsBySession() const;
@@ -90,6 +95,7 @@ class TaskDispatcher {
   std::map<const StageSchedule*, RetryPolicy> retry_policies_;
   // In order of arrival, which is also the order of `end_time`.
   std::map<uint64_t, Poll> polls_;
+  std::map<uint64_t, Poll> auxiliary_polls_;
   uint64_t next_poll_id_ = 0;
   bool is_stopped_ = false;
   // Stands still while this process is paused, since workers cannot renew their leases then.

@@ -28,13 +28,14 @@ pb::WorkerIdentity CreateWorker(uint64_t session_id, const std::string& id) {
 // Runs a stage on its own thread. The constructor returns once workers can get its tasks.
 class BackgroundStage {
  public:
-  BackgroundStage(TaskDispatcher& dispatcher, const std::string& prefix, size_t task_count)
-      : BackgroundStage(dispatcher, prefix, CreateFakeTasks(task_count)) {}
+  BackgroundStage(TaskDispatcher& dispatcher, const std::string& prefix, size_t task_count,
+                  StageShare share = {})
+      : BackgroundStage(dispatcher, prefix, CreateFakeTasks(task_count), share) {}
 
   BackgroundStage(TaskDispatcher& dispatcher, const std::string& prefix,
-                  const std::vector<pb::Task>& tasks)
+                  const std::vector<pb::Task>& tasks, StageShare share = {})
       : thread_([=, this, &dispatcher](const std::stop_token& stop_token) {
-          StageSchedule schedule(kOptions, prefix, tasks, {});
+          StageSchedule schedule(kOptions, prefix, tasks, {}, share);
           status_ = dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {
             std::ranges::move(update.results, std::back_inserter(results_));
             has_started_ = true;
@@ -59,11 +60,13 @@ class BackgroundStage {
 
 class TaskDispatcherTest : public testing::Test {
  protected:
-  std::future<pb::AcquireTaskResponse> StartPoll(const pb::WorkerIdentity& worker) {
+  std::future<pb::AcquireTaskResponse> StartPoll(const pb::WorkerIdentity& worker,
+                                                 bool is_auxiliary = false) {
     auto promise = std::make_shared<std::promise<pb::AcquireTaskResponse>>();
-    last_poll_id_ = dispatcher_.StartPoll(worker, [promise](pb::AcquireTaskResponse response) {
-      promise->set_value(std::move(response));
-    });
+    last_poll_id_ = dispatcher_.StartPoll(
+        worker,
+        [promise](pb::AcquireTaskResponse response) { promise->set_value(std::move(response)); },
+        is_auxiliary);
     return promise->get_future();
   }
 
@@ -180,6 +183,36 @@ TEST_F(TaskDispatcherTest, SharesWorkersEquallyBetweenBuilds) {
     small_count += AcquireTask(CreateWorker(session_id, "worker")).attempt_prefix()[0] == 's';
   }
   EXPECT_EQ(small_count, 5);
+}
+
+TEST_F(TaskDispatcherTest, SharesWorkersInProportionToPriorities) {
+  const BackgroundStage low(dispatcher_, "low", 100, {.priority = 10});
+  const BackgroundStage high(dispatcher_, "high", 100, {.priority = 30});
+  int high_count = 0;
+  for (uint64_t session_id = 0; session_id < 20; ++session_id) {
+    high_count += AcquireTask(CreateWorker(session_id, "worker")).attempt_prefix()[0] == 'h';
+  }
+  EXPECT_EQ(high_count, 15);
+}
+
+TEST_F(TaskDispatcherTest, AuxiliaryThreadRunsOnlyASmallBuildBesideALargerOne) {
+  const auto acquire_auxiliary_task = [&](const pb::WorkerIdentity& worker) {
+    auto response = StartPoll(worker, /*is_auxiliary=*/true);
+    dispatcher_.CancelPoll(last_poll_id_);
+    return response.get().assignment();
+  };
+  const pb::WorkerIdentity busy_worker = CreateWorker(1, "busy");
+  const BackgroundStage large(dispatcher_, "large", 10, {.vector_bytes = uint64_t{1} << 40});
+  ASSERT_TRUE(AcquireTask(busy_worker).has_task());
+  const BackgroundStage medium(dispatcher_, "medium", 10, {.vector_bytes = 1 << 30});
+  EXPECT_FALSE(acquire_auxiliary_task(busy_worker).has_task());
+
+  BackgroundStage small(dispatcher_, "small", 1, {.vector_bytes = 1 << 20});
+  EXPECT_FALSE(acquire_auxiliary_task(CreateWorker(2, "idle")).has_task());
+  const pb::Assignment assignment = acquire_auxiliary_task(busy_worker);
+  ASSERT_THAT(assignment.attempt_prefix(), testing::StartsWith("small"));
+  dispatcher_.HandleReport(CreateFakeReport(assignment));
+  EXPECT_EQ(small.WaitForResultCount().value_or(0), 1);
 }
 
 TEST_F(TaskDispatcherTest, ListsWorkerAsDownAfterDisconnectUntilItIsReplaced) {
