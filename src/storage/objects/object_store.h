@@ -116,6 +116,10 @@ class ObjectStore {
   // S3 options. The input need not be inside the store. Does no I/O.
   virtual absl::StatusOr<InputFile> ResolveInput(std::string_view uri) = 0;
 
+  // Whether the bucket has versioning, and no lifecycle rule expires the store's noncurrent
+  // versions. False if the service or the credentials do not reveal that.
+  virtual absl::StatusOr<bool> RetainsDeletedObjects() { return false; }
+
   // Whether a request crosses a network.
   virtual bool is_remote() const { return false; }
 
