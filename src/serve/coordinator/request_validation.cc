@@ -31,6 +31,13 @@ absl::Status CheckExclusionsBelowRange(const pb::VersionManifest& manifest,
 
 absl::Status ValidateSearchRequest(const pb::VersionManifest& manifest,
                                    v1::SearchRequest& request) {
+  if (request.vector_count() > 1 || request.k_per_vector() > 0 || !request.group_by().empty() ||
+      request.max_per_group() > 0 || !request.return_attributes().empty() ||
+      request.has_query_id()) {
+    return absl::UnimplementedError(
+        "vector_count, k_per_vector, group_by, max_per_group, return_attributes and query_id are "
+        "not implemented");
+  }
   if (std::cmp_not_equal(request.query_size(), manifest.dimension())) {
     return absl::InvalidArgumentError(
         absl::StrFormat("query has dimension %d; index \"%s\" has dimension %d",
