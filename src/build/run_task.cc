@@ -9,6 +9,7 @@
 #include "build/compaction/compaction_tasks.h"
 #include "build/compaction/stand_in_queries.h"
 #include "build/stages/exact_neighbors.h"
+#include "build/stages/id_index.h"
 #include "build/stages/merge_writes.h"
 #include "build/stages/query_assignment.h"
 #include "build/stages/stages.h"
@@ -56,6 +57,9 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_CALIBRATE, RunCalibrateTask},
     {pb::TASK_CHECK_INPUTS, RunCheckInputsTask},
     {pb::TASK_SHUFFLE, RunShuffleTask},
+    {pb::TASK_ROUTE_ID_ROWS, RunRouteIdRowsTask},
+    {pb::TASK_PACK_ID_BUCKETS, RunPackIdBucketsTask},
+    {pb::TASK_VERIFY_ID_BUCKETS, RunVerifyIdBucketsTask},
     {pb::TASK_PIN_COMPACTION, RunPinCompactionTask},
     {pb::TASK_WIDEN_CODEC, RunWidenCodecTask},
     {pb::TASK_BOUND_STAND_INS, RunBoundStandInsTask},

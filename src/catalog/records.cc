@@ -6,6 +6,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "catalog/version_schema.h"
+#include "index/id_index/id_pages.h"
 #include "util/hash.h"
 #include "util/utf8.h"
 
@@ -136,6 +137,11 @@ std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manif
     }
     if (!manifest.shards(shard).group_masks().empty()) {
       list_bytes = manifest.shards(shard).estimated_list_count() * manifest.codec().list_bytes();
+    }
+    for (const uint32_t partition : ListShardBuckets(manifest, shard)) {
+      const pb::ObjectRef& pages = GetPartitionOrBucket(manifest, partition).lists();
+      list_bytes += pages.size();
+      content_hash = CombineHashes(content_hash, pages.checksum());
     }
     shards[shard].set_list_bytes(list_bytes);
     if (const uint32_t replica_count = manifest.shards(shard).min_replica_count()) {

@@ -12,6 +12,7 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
 #include "build/stages/exact_neighbors.h"
+#include "build/stages/id_index.h"
 #include "build/stages/merge_writes.h"
 #include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
@@ -217,6 +218,7 @@ class CompactionPlanner {
     stage.SetCostBlobs(store_rows.blobs.Find(pb::BLOB_PROPOSALS));
     RETURN_IF_ERROR(AddPartitionTasks(
         pb::TASK_REPACK, stage, [&](pb::TaskInput& task) { AddProposalBlobs(store_rows, task); }));
+    RETURN_IF_ERROR(AddRouteIdRowsTasks(history_, stage));
     return stage.Finish();
   }
 
@@ -235,6 +237,7 @@ class CompactionPlanner {
     stage.AddKeyedTasks(pb::TASK_VERIFY_ROWS, base_.partitions_size(), [&](pb::TaskInput& task) {
       AddKeyedBlobs(store_rows->blobs, pb::BLOB_STORED_ROWS, task);
     });
+    RETURN_IF_ERROR(AddPackIdBucketsTasks(history_, stage));
     return stage.Finish();
   }
 
@@ -244,7 +247,10 @@ class CompactionPlanner {
       ASSIGN_OR_RETURN(const StageOutput* output,
                        history_.GetOutput({pb::STAGE_READ_ENTRIES, pb::STAGE_CALIBRATE}));
       ASSIGN_OR_RETURN(const pb::Blob blob, output->blobs.FindUnique(pb::BLOB_CALIBRATION_STATE));
-      if (history_.GetLastStageKind() == pb::STAGE_MEASURE) return PlanRecallCheck(*output, last);
+      if (history_.GetLastStageKind() == pb::STAGE_MEASURE) {
+        if (!HasScaledCounts()) RETURN_IF_ERROR(CheckIdBuckets(history_, last, manifest));
+        return PlanRecallCheck(*output, last);
+      }
       ASSIGN_OR_RETURN(const auto state, history_.reader().ReadMessage<pb::CalibrationState>(blob));
       if (state.round() != pb::CALIBRATION_ROUND_DONE) return PlanMeasure(blob, manifest);
       *manifest.mutable_probe_model() = state.model();
@@ -291,6 +297,7 @@ class CompactionPlanner {
       return stage.Finish();
     }
     AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
+    RETURN_IF_ERROR(AddVerifyIdBucketsTasks(history_, stage));
     add_tasks(pb::TASK_MEASURE_COUNTS, pb::BLOB_NEIGHBORS,
               {gate.begin, std::min(gate.end, gate.begin + kScalingQueryCount)});
     if (upserted_count_ > 0) {
@@ -321,6 +328,7 @@ class CompactionPlanner {
     const pb::Snapshot& rows = merge_.summaries[0].merged_rows();
     manifest.set_has_signed_ids(rows.has_signed_ids());
     RETURN_IF_ERROR(SetVerifiedLists(history_, rows, manifest));
+    ChooseIdIndexLocation(spec, manifest);
     if (live_count_ > 0) RETURN_IF_ERROR(SetRowSample(history_, manifest));
 
     ASSIGN_OR_RETURN(const StageOutput* verify, history_.GetOutput(pb::STAGE_VERIFY));

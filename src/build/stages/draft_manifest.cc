@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/stages/id_index.h"
 #include "build/stages/merge_writes.h"
 #include "build/stages/stage_products.h"
 #include "build/task/stored_rows.h"
@@ -134,6 +135,7 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
   manifest.set_max_skipped_share(skipped_share / 3);
   manifest.set_home_group_count(
       std::max(kMinHomeGroupCount, history.spec().promise().max_k() / kResultsPerHomeGroup));
+  if (manifest.has_id_index()) ChooseIdIndexLocation(history.spec(), manifest);
   return absl::OkStatus();
 }
 
@@ -183,7 +185,7 @@ absl::Status SetVerifiedLists(BuildHistory& history, const pb::Snapshot& input,
   ASSIGN_OR_RETURN(*manifest.mutable_router_directory(),
                    reader.FindObjectRef(verify->blobs, pb::BLOB_ROUTER_DIRECTORY));
   *manifest.mutable_id_digest() = SumDigests(*verify, &pb::TaskSummary::id_digest);
-  return absl::OkStatus();
+  return SetIdBuckets(history, manifest);
 }
 
 absl::Status CheckSpillCopies(BuildHistory& history) {
@@ -242,7 +244,11 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
       return absl::FailedPreconditionError("the scanned rows are not the rows of merge-writes");
     }
   }
-  if (!spec.has_base_manifest()) RETURN_IF_ERROR(CheckSpillCopies(history));
+  if (!spec.has_base_manifest()) {
+    RETURN_IF_ERROR(CheckSpillCopies(history));
+    ASSIGN_OR_RETURN(const StageOutput* shard, history.GetOutput(pb::STAGE_SHARD));
+    RETURN_IF_ERROR(CheckIdBuckets(history, *shard, manifest));
+  }
   SetVersionIdentity(spec, manifest);
   *manifest.mutable_promise() = spec.promise();
   if (spec.has_home_skipped_share()) {

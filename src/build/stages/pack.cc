@@ -10,6 +10,7 @@
 
 #include "build/planning/stage_builder.h"
 #include "build/stages/attributes.h"
+#include "build/stages/id_index.h"
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
@@ -151,6 +152,7 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
     AddKeyedBlobs(spill->blobs, pb::BLOB_OWN_PROPOSALS, task);
     AddKeyedBlobs(spill->blobs, pb::BLOB_PROPOSALS, task);
   });
+  RETURN_IF_ERROR(AddRouteIdRowsTasks(history, stage));
   return stage.Finish();
 }
 

@@ -3,6 +3,7 @@
 
 #include "build/planning/stage_builder.h"
 #include "build/stages/attributes.h"
+#include "build/stages/id_index.h"
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
@@ -37,6 +38,7 @@ absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
     AddKeyedBlobs(spill->blobs, pb::BLOB_OWN_PROPOSALS, task);
     AddKeyedBlobs(spill->blobs, pb::BLOB_PROPOSALS, task);
   });
+  RETURN_IF_ERROR(AddPackIdBucketsTasks(history, stage));
   return stage.Finish();
 }
 
@@ -93,7 +95,7 @@ absl::Status AddRemainingVerifyTasks(BuildHistory& history, StageBuilder& stage)
   stage.AddKeyedTasks(pb::TASK_VERIFY_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
     AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
   });
-  return absl::OkStatus();
+  return AddVerifyIdBucketsTasks(history, stage);
 }
 
 absl::Status RunVerifyRowsTask(TaskContext& context) {

@@ -20,6 +20,7 @@ constexpr std::pair<pb::BlobKind, std::string_view> kSingleUseKinds[] = {
     {pb::BLOB_ROUTED_WRITES, "writes"},
     {pb::BLOB_LIST_ENTRIES, "entries"},
     {pb::BLOB_IDS, "ids"},
+    {pb::BLOB_ID_ROWS, "id-rows"},
     {pb::BLOB_TREE_SAMPLE, "tree-sample"},
     {pb::BLOB_VECTORS, "vectors"},
     {pb::BLOB_OWNED_QUERIES, "queries"},

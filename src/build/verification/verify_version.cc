@@ -10,6 +10,8 @@
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
 #include "index/encoding/codec.h"
+#include "index/encoding/list_layout.h"
+#include "index/id_index/id_pages.h"
 #include "index/routing/router.h"
 #include "storage/objects/paged_router.h"
 #include "storage/objects/version_files.h"
@@ -53,21 +55,56 @@ absl::StatusOr<pb::MultisetDigest> DigestStoredFile(ObjectStore& store,
   return digest;
 }
 
+absl::StatusOr<pb::MultisetDigest> SumDigestsInParallel(
+    size_t part_count, size_t thread_count,
+    absl::FunctionRef<absl::StatusOr<pb::MultisetDigest>(int)> digest_part) {
+  std::vector<absl::StatusOr<pb::MultisetDigest>> parts(part_count);
+  RunInParallel(part_count, thread_count,
+                [&](size_t index) { parts[index] = digest_part(static_cast<int>(index)); });
+  pb::MultisetDigest digest;
+  for (const absl::StatusOr<pb::MultisetDigest>& part : parts) {
+    RETURN_IF_ERROR(part.status());
+    MergeDigest(*part, digest);
+  }
+  return digest;
+}
+
 absl::Status VerifyStoredRows(ObjectStore& store, const pb::VersionManifest& manifest,
                               size_t thread_count) {
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
-  std::vector<absl::StatusOr<pb::MultisetDigest>> file_digests(snapshot.files().size());
-  RunInParallel(file_digests.size(), thread_count, [&](size_t index) {
-    file_digests[index] =
-        DigestStoredFile(store, snapshot, snapshot.files(static_cast<int>(index)));
-  });
-  pb::MultisetDigest digest;
-  for (const absl::StatusOr<pb::MultisetDigest>& file_digest : file_digests) {
-    RETURN_IF_ERROR(file_digest.status());
-    MergeDigest(*file_digest, digest);
-  }
+  ASSIGN_OR_RETURN(const pb::MultisetDigest digest,
+                   SumDigestsInParallel(snapshot.files_size(), thread_count, [&](int index) {
+                     return DigestStoredFile(store, snapshot, snapshot.files(index));
+                   }));
   if (AreDigestsEqual(digest, manifest.stored_rows().row_digest())) return absl::OkStatus();
   return absl::DataLossError(absl::StrCat("the ", digest.count(), " stored rows are not the ",
+                                          manifest.vector_count(), " rows of the input snapshot"));
+}
+
+absl::StatusOr<pb::MultisetDigest> DigestIdBucket(ObjectStore& store,
+                                                  const pb::VersionManifest& manifest, int index) {
+  const pb::IdBucket& bucket = manifest.id_index().buckets(index);
+  ASSIGN_OR_RETURN(const std::string pages, ReadObjectRef(store, bucket.pages().lists()));
+  const IdBucketFormat format(manifest.codec().list_bytes(), manifest.list_set_id(),
+                              manifest.partitions_size() + index,
+                              manifest.id_index().buckets_size());
+  ASSIGN_OR_RETURN(const DecodedIdBucket contents, DecodeIdBucket(format, pages));
+  pb::MultisetDigest digest;
+  for (const std::string& record : contents.records) {
+    AddToDigest(LoadUnaligned<uint64_t>(record.data()), digest);
+  }
+  return digest;
+}
+
+absl::Status VerifyIdIndex(ObjectStore& store, const pb::VersionManifest& manifest,
+                           size_t thread_count) {
+  ASSIGN_OR_RETURN(
+      const pb::MultisetDigest digest,
+      SumDigestsInParallel(manifest.id_index().buckets_size(), thread_count,
+                           [&](int index) { return DigestIdBucket(store, manifest, index); }));
+  if (AreDigestsEqual(digest, manifest.id_digest())) return absl::OkStatus();
+  return absl::DataLossError(absl::StrCat("the ", digest.count(),
+                                          " rows of the id index are not the ",
                                           manifest.vector_count(), " rows of the input snapshot"));
 }
 
@@ -112,6 +149,7 @@ absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
   }));
   RETURN_IF_ERROR(CheckExactlyOnce(digest, manifest.id_digest()));
   if (manifest.has_stored_rows()) RETURN_IF_ERROR(VerifyStoredRows(store, manifest, thread_count));
+  if (manifest.has_id_index()) RETURN_IF_ERROR(VerifyIdIndex(store, manifest, thread_count));
   report.primary_count = digest.count();
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     report.list_count += partition.list_count();

@@ -17,6 +17,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/replication/process_location.h"
+#include "index/id_index/id_pages.h"
 #include "serve/state/delta_assignment.h"
 #include "serve/state/drive_monitor.h"
 #include "serve/state/idle_priority.h"
@@ -112,7 +113,10 @@ class CatalogNodeState final : public NodeState {
   NodeCatalog& GetCatalog() override { return node_catalog_; }
 
   void ReportDamagedList(const VersionData& version, ListId list_id) override {
-    if (list_id.partition >= version.shard_map().partition_count()) return;
+    if (list_id.partition >= version.shard_map().partition_count()) {
+      const uint32_t shard = GetBucketShard(version.manifest(), list_id.partition);
+      return shard_loader_.ReportDamagedList(version.shard_ids()[shard], list_id);
+    }
     // A repair verifies the list first, so it leaves the intact copies of other shards alone.
     for (const PartitionCopy& copy : version.shard_map().GetCopies(list_id.partition)) {
       shard_loader_.ReportDamagedList(version.shard_ids()[copy.shard], list_id);

@@ -8,6 +8,7 @@
 
 #include "flashvec/internal/shard_layout.pb.h"
 #include "index/encoding/list_format.h"
+#include "index/id_index/id_pages.h"
 #include "storage/objects/version_files.h"
 #include "util/byte_io.h"
 #include "util/hash.h"
@@ -34,6 +35,14 @@ absl::StatusOr<LocalPartition> ParseGroups(const Codec& codec, const auto& seria
   return contents;
 }
 
+// Returns nullopt unless `partition` stands for a bucket of the id index, which has no groups.
+std::optional<LocalPartition> DescribeIdBucket(const pb::VersionManifest& manifest,
+                                               uint32_t partition) {
+  if (std::cmp_less(partition, manifest.partitions_size())) return std::nullopt;
+  const uint32_t page_count = GetPartitionOrBucket(manifest, partition).list_count();
+  return LocalPartition{.runs = {{.first_list = {partition, 0}, .list_count = page_count}}};
+}
+
 }  // namespace
 
 struct PartitionCopier::Batch {
@@ -44,6 +53,7 @@ struct PartitionCopier::Batch {
 
 absl::StatusOr<LocalPartition> PartitionCopier::DownloadGroups(uint32_t partition,
                                                                GroupMask groups) const {
+  if (auto bucket = DescribeIdBucket(version_.manifest(), partition)) return *std::move(bucket);
   ASSIGN_OR_RETURN(const std::vector<std::string> serialized_blocks,
                    ReadGroupBlocks(store_, version_.manifest(), partition));
   ASSIGN_OR_RETURN(LocalPartition contents,
@@ -58,6 +68,11 @@ absl::StatusOr<LocalPartition> PartitionCopier::RestoreGroups(uint32_t partition
     return absl::DataLossError(
         absl::StrCat("the drives have no intact centroids of partition ", partition));
   };
+  if (auto bucket = DescribeIdBucket(version_.manifest(), partition)) {
+    if (bucket->CountLists() != extent.lists.block_count()) return create_error();
+    bucket->lists = extent.lists;
+    return *std::move(bucket);
+  }
   const uint64_t block_count = CountGroupBlocks(version_.codec(), extent.stored_group_bytes);
   if (extent.stored_group_bytes < sizeof(uint64_t) || block_count > extent.lists.block_count()) {
     return create_error();

@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "index/id_index/id_pages.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 
@@ -26,6 +27,11 @@ ShardReplica::ShardReplica(const VersionData& version, uint32_t shard,
     const uint32_t partition = manifest.partitions(i);
     if (version.manifest().partitions(partition).list_count() == 0) continue;
     group_masks_[partition] = GetGroupMask(manifest, i);
+  }
+  for (const uint32_t partition : ListShardBuckets(version.manifest(), shard)) {
+    group_masks_[partition] = kAllGroups;
+  }
+  for (const auto& [partition, groups] : group_masks_) {
     pending_partitions_.insert(partition);
     PartitionExtent& extent = unverified_extents[partition];
     if (extent.lists.block_bytes() == version.codec().list_bytes()) {

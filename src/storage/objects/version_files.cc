@@ -9,6 +9,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "index/encoding/list_format.h"
+#include "index/id_index/id_pages.h"
 #include "index/routing/router.h"
 #include "index/routing/shard_map.h"
 #include "util/status.h"
@@ -23,8 +24,14 @@ absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
         absl::StrCat("a skipped share is ", share, "; expected 0 to ", kMaxSkippedShare));
   }
   RETURN_IF_ERROR(ShardMap::Create(manifest, manifest.partitions_size()).status());
-  for (int index = 0; index < manifest.partitions_size(); ++index) {
-    const pb::PartitionManifest& partition = manifest.partitions(index);
+  const auto& buckets = manifest.id_index().buckets();
+  for (const pb::IdBucket& bucket : buckets) {
+    if (bucket.home_page_count() - 1 < bucket.pages().list_count()) continue;
+    return absl::DataLossError(absl::StrCat("home_page_count is ", bucket.home_page_count(),
+                                            "; expected 1 to ", bucket.pages().list_count()));
+  }
+  for (int index = 0; index < manifest.partitions_size() + buckets.size(); ++index) {
+    const pb::PartitionManifest& partition = GetPartitionOrBucket(manifest, index);
     if (partition.lists().size() !=
         uint64_t{partition.list_count()} * manifest.codec().list_bytes()) {
       return absl::DataLossError(absl::StrCat("partition ", index, " has ", partition.list_count(),
@@ -66,9 +73,8 @@ absl::StatusOr<std::vector<std::string>> ReadGroupBlocks(ObjectStore& store,
 
 absl::StatusOr<std::string> ReadLists(ObjectStore& store, const pb::VersionManifest& manifest,
                                       const Codec& codec, ListId first_list, uint32_t list_count) {
-  CHECK_LT(first_list.partition, manifest.partitions().size());
-  const pb::PartitionManifest& partition =
-      manifest.partitions(static_cast<int>(first_list.partition));
+  CHECK_LT(first_list.partition, manifest.partitions_size() + manifest.id_index().buckets_size());
+  const pb::PartitionManifest& partition = GetPartitionOrBucket(manifest, first_list.partition);
   CHECK_LE(uint64_t{first_list.index} + list_count, partition.list_count());
   const pb::ObjectRef& ref = partition.lists();
   const size_t list_bytes = codec.list_bytes();
@@ -93,6 +99,9 @@ std::vector<std::string> ListVersionKeys(const pb::VersionManifest& manifest) {
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     keys.insert(partition.lists().key());
     keys.insert(partition.group_blocks().key());
+  }
+  for (const pb::IdBucket& bucket : manifest.id_index().buckets()) {
+    keys.insert(bucket.pages().lists().key());
   }
   if (manifest.has_stored_rows()) {
     const pb::StoredRows& rows = manifest.stored_rows();
