@@ -31,6 +31,7 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMaxThreadCount = 1024;
+constexpr size_t kStoreThreadCount = 64;
 constexpr size_t kMaxDescriptorCount = 65536;
 // The longest timeout of a query, and the time to send its answer.
 constexpr Duration kDrainTimeout = std::chrono::seconds(65);
@@ -81,7 +82,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
 
   absl::Status Start(EtcdClient& etcd, ObjectStore& store) {
     ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
-    RETURN_IF_ERROR(StartThreads());
+    RETURN_IF_ERROR(StartThreads(store));
     RETURN_IF_ERROR(StartWritePath(store));
     RETURN_IF_ERROR(StartListeners());
     if (options_.state.loader_thread_count == 0) {
@@ -118,7 +119,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     return FinishCall(*context, status);
   }
 
-  absl::Status StartThreads() {
+  absl::Status StartThreads(ObjectStore& store) {
     RETURN_IF_ERROR(CheckRange("thread_count", options_.thread_count, 1, kMaxThreadCount));
     if (options_.list_cache_bytes > 0) {
       const size_t group_bytes = options_.list_cache_bytes / 4;
@@ -139,7 +140,9 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
             [this](const VersionData& version, ListId list) {
               if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
             },
-        .sampler = &sampler_};
+        .sampler = &sampler_,
+        .store = &store,
+        .store_pool = &store_pool_};
     ASSIGN_OR_RETURN(threads_, ServingThread::StartGroup(thread_options, options_.thread_count));
     return absl::OkStatus();
   }
@@ -218,6 +221,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   // `state_` for other threads: the listeners must be bound before the state can register them.
   std::atomic<NodeState*> published_state_ = nullptr;
   std::unique_ptr<NodeState> state_;
+  ThreadPool store_pool_{kStoreThreadCount};
   std::vector<std::unique_ptr<ServingThread>> threads_;
 
   std::unique_ptr<RpcServer> rpc_server_;

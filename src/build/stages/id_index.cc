@@ -11,6 +11,7 @@
 #include "build/stages/stage_products.h"
 #include "build/task/shuffle.h"
 #include "build/task/stored_rows.h"
+#include "build/task/task_limits.h"
 #include "build/verification/multiset_digest.h"
 #include "catalog/records.h"
 #include "index/codec_selection/codec_selection.h"
@@ -25,26 +26,15 @@ namespace {
 // Of the drive space of a version. The rest is for growth and for other indexes.
 constexpr double kMaxDriveShare = 0.5;
 
-// The bytes of the stored rows of one task or bucket. A small index still has a bucket for each of
-// several shards and workers.
-uint64_t GetBucketBytes(uint64_t stored_row_bytes) {
-  return std::clamp(stored_row_bytes / 64, uint64_t{1} << 20, uint64_t{64} << 20);
-}
-
-uint64_t SumBlobSizes(BlobSpan blobs) {
-  uint64_t byte_count = 0;
-  for (const pb::Blob& blob : blobs) byte_count += blob.size();
-  return byte_count;
-}
-
 absl::StatusOr<BlobSpan> GetStoredRowSegments(BuildHistory& history) {
   ASSIGN_OR_RETURN(const BlobSet* blobs, GetStoredRowBlobs(history));
   return blobs->Find(pb::BLOB_STORED_ROWS);
 }
 
-uint32_t CountBuckets(BlobSpan stored_rows) {
-  const uint64_t byte_count = SumBlobSizes(stored_rows);
-  return (byte_count + GetBucketBytes(byte_count) - 1) / GetBucketBytes(byte_count);
+// A small index still has a bucket for each of several shards and workers.
+uint32_t CountBuckets(const pb::BuildLayout& layout) {
+  const uint64_t byte_count = layout.vector_count() * GetLoadedRowBytes(layout.dimension());
+  return DivideRoundingUp(byte_count, std::clamp(byte_count / 64, 2 * kMebibyte, 128 * kMebibyte));
 }
 
 // Adds tasks of `kind` that read the blobs of `blob_kind` from the stage `producer_kind`.
@@ -55,7 +45,7 @@ absl::Status AddBucketTasks(BuildHistory& history, pb::TaskKind kind, pb::StageK
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
   ASSIGN_OR_RETURN(const StageOutput* producer, history.GetOutput(producer_kind));
-  const uint32_t bucket_count = CountBuckets(stored_rows);
+  const uint32_t bucket_count = CountBuckets(history.layout());
   stage.SetCostBlobs({});
   stage.AddKeyedTasks(kind, bucket_count, [&](pb::TaskInput& task) {
     task.set_list_set_id(pack->summaries[0].list_set_id());
@@ -91,13 +81,15 @@ void AddRecordToDigest(uint32_t bucket, std::string_view record, pb::MultisetDig
 absl::Status AddRouteIdRowsTasks(BuildHistory& history, StageBuilder& stage) {
   ASSIGN_OR_RETURN(const BlobSpan segments, GetStoredRowSegments(history));
   if (segments.empty()) return absl::OkStatus();
-  const uint64_t bucket_count = CountBuckets(segments);
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  const uint64_t bucket_count = CountBuckets(history.layout());
   const uint64_t part_count = std::min<uint64_t>(bucket_count, segments.size());
   stage.SetCostBlobs({});
   stage.AddKeyedTasks(pb::TASK_ROUTE_ID_ROWS, part_count, [&](pb::TaskInput& task) {
     task.mutable_layout()->set_id_bucket_count(bucket_count);
     const size_t begin = task.first_key() * segments.size() / part_count;
     const size_t end = (task.first_key() + task.key_count()) * segments.size() / part_count;
+    AddBlobs(scan->blobs.Find(pb::BLOB_SAMPLED_ROWS), task);
     AddBlobs(segments.subspan(begin, end - begin), task);
   });
   return absl::OkStatus();
@@ -169,13 +161,14 @@ absl::Status RunRouteIdRowsTask(TaskContext& context) {
   const pb::BuildLayout& layout = context.layout();
   pb::TaskSummary& summary = context.summary();
   ShuffleWriter writer(context, pb::BLOB_ID_ROWS);
+  ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_SAMPLED_ROWS));
+  std::vector<float> mean(context.spec().encoding() == kRawEncoding ? 0 : layout.dimension());
+  if (!mean.empty() && !sample.ids.empty()) ComputeMean(sample.vectors, mean);
   const auto send_rows = [&](const pb::Blob&, const std::string& segment) -> absl::Status {
     ASSIGN_OR_RETURN(const VectorBatch rows,
                      DecodeStoredRows(segment, layout.dimension(),
                                       static_cast<ElementType>(layout.element_type())));
     AddRowsToDigest(rows.ids, rows.vectors, *summary.mutable_row_digest(), rows.attribute_tuples);
-    std::vector<float> mean(context.spec().encoding() == kRawEncoding ? 0 : layout.dimension());
-    if (!mean.empty()) ComputeMean(rows.vectors, mean);
     for (size_t row = 0; row < rows.ids.size(); ++row) {
       const std::span<const float> vector = rows.vectors.row(row);
       const std::string record =
@@ -187,7 +180,7 @@ absl::Status RunRouteIdRowsTask(TaskContext& context) {
     }
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(context.ReadBlobs(context.blobs().GetAll(), send_rows));
+  RETURN_IF_ERROR(context.ReadBlobs(context.blobs().Find(pb::BLOB_STORED_ROWS), send_rows));
   return writer.Flush();
 }
 

@@ -73,6 +73,9 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.clear_build_options();
   manifest.mutable_stored_rows()->clear_snapshot();
   manifest.mutable_stored_rows()->clear_object_keys();
+  for (pb::IdBucket& bucket : *manifest.mutable_id_index()->mutable_buckets()) {
+    bucket.mutable_pages()->mutable_lists()->clear_key();
+  }
   ClearLocation(*manifest.mutable_router());
   ClearLocation(*manifest.mutable_router_directory());
   ClearLocation(*manifest.mutable_partition_graph());

@@ -21,18 +21,34 @@ using RowTags = absl::InlinedVector<AttributeTag, kMaxAttributeColumnCount>;
 
 }  // namespace
 
+const WrittenRow* RowSnapshot::FindRow(uint64_t id, uint64_t revision) const {
+  for (RecordHandle handle = latest_rows->FindValue(id); handle != 0;) {
+    const WrittenRow& row = GetRow(handle);
+    if (row.revision <= revision) return revision < row.end_revision ? &row : nullptr;
+    handle = row.previous_row;
+  }
+  return nullptr;
+}
+
+RecordHandle RowIndex::FindLiveRow(uint64_t id) const {
+  const RecordHandle handle = latest_rows_.table().FindValue(id);
+  return handle != 0 && GetRow(handle).end_revision == UINT64_MAX ? handle : 0;
+}
+
 void RowIndex::InsertRow(uint64_t id, std::span<const float> vector, std::string_view tuple,
-                         uint64_t revision) {
+                         uint64_t revision, float scale) {
   const size_t vector_offset = WrittenRow::GetVectorOffset(tuple.size());
   const RecordHandle handle = rows_->AllocateRecord(vector_offset + vector.size_bytes());
   char* record = rows_->GetRecord(handle);
   new (record) WrittenRow{.id = id,
                           .revision = revision,
+                          .previous_row = latest_rows_.table().FindValue(id),
+                          .scale = scale,
                           .tuple_size = static_cast<uint32_t>(tuple.size()),
                           .dimension = static_cast<uint32_t>(dimension_)};
   tuple.copy(record + sizeof(WrittenRow), tuple.size());
   std::memcpy(record + vector_offset, vector.data(), vector.size_bytes());
-  live_rows_[id] = handle;
+  latest_rows_.SetValue(id, handle);
   last_row_ = handle;
 
   RowTags tags;
@@ -53,17 +69,16 @@ void RowIndex::InsertRow(uint64_t id, std::span<const float> vector, std::string
 }
 
 void RowIndex::RemoveRow(uint64_t id, uint64_t revision) {
-  if (const auto row = live_rows_.extract(id)) {
-    GetRow(row.mapped()).end_revision.store(revision, std::memory_order_relaxed);
+  if (const RecordHandle row = FindLiveRow(id)) {
+    GetRow(row).end_revision.store(revision, std::memory_order_relaxed);
   }
 }
 
 void RowIndex::MarkUpdated(uint64_t id, size_t column_index) {
-  const auto row = live_rows_.find(id);
-  if (row == live_rows_.end()) return;
-  const RowCell& cell = *GetRow(row->second).cell;
-  const auto position =
-      std::ranges::lower_bound(cell.GetRows(), row->second) - cell.GetRows().begin();
+  const RecordHandle row = FindLiveRow(id);
+  if (row == 0) return;
+  const RowCell& cell = *GetRow(row).cell;
+  const auto position = std::ranges::lower_bound(cell.GetRows(), row) - cell.GetRows().begin();
   cell.GetTags(dimension_, column_index)[position].store(kAnyValueTag, std::memory_order_relaxed);
 }
 
@@ -102,7 +117,7 @@ void RowIndex::SplitCell(const RowCell& cell) {
 
 size_t RowIndex::GetMemoryBytes() const {
   return rows_->GetMemoryBytes() + directory_.GetMemoryBytes() + cells_->GetMemoryBytes() +
-         live_rows_.capacity() * (sizeof(decltype(live_rows_)::value_type) + 1);
+         latest_rows_.GetMemoryBytes();
 }
 
 }  // namespace flashvec

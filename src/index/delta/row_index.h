@@ -11,10 +11,9 @@
 #include <string_view>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "index/delta/cell_directory.h"
 #include "index/delta/written_row.h"
+#include "util/concurrent_id_map.h"
 #include "util/record_arena.h"
 
 namespace flashvec {
@@ -25,7 +24,12 @@ struct RowSnapshot {
     return *reinterpret_cast<const WrittenRow*>(rows->GetRecord(handle));
   }
 
+  // Returns the row that `id` had at `revision`, or null. That is not after the snapshot's own.
+  const WrittenRow* FindRow(uint64_t id, uint64_t revision) const;
+
   std::shared_ptr<const RecordArena> rows;
+  // The handle of each id's last row.
+  std::shared_ptr<const ConcurrentIdMap::Table> latest_rows;
   std::shared_ptr<const CellPages> pages;
   // May be null.
   std::shared_ptr<const RowCell> outliers;
@@ -43,12 +47,14 @@ class RowIndex {
 
   // `id` must be absent. See attribute_tuple.h for `tuple`.
   void InsertRow(uint64_t id, std::span<const float> vector, std::string_view tuple,
-                 uint64_t revision);
+                 uint64_t revision, float scale = 1);
   // Both ignore an absent id. After the second, a TagCondition on that column accepts the row.
   void RemoveRow(uint64_t id, uint64_t revision);
   void MarkUpdated(uint64_t id, size_t column_index);
 
-  RowSnapshot TakeSnapshot() { return {rows_, directory_.SharePages(), outliers_, last_row_}; }
+  RowSnapshot TakeSnapshot() {
+    return {rows_, latest_rows_.ShareTable(), directory_.SharePages(), outliers_, last_row_};
+  }
 
   // Includes the removed rows, which are never freed.
   size_t GetMemoryBytes() const;
@@ -57,6 +63,8 @@ class RowIndex {
   WrittenRow& GetRow(RecordHandle handle) const {
     return *reinterpret_cast<WrittenRow*>(rows_->GetRecord(handle));
   }
+  // Returns 0 if `id` has no live row.
+  RecordHandle FindLiveRow(uint64_t id) const;
   void AppendToCell(RecordHandle handle, std::span<const AttributeTag> tags, RowCell& cell) const;
   // Adds one or two cells with the live rows of `cell`.
   void SplitCell(const RowCell& cell);
@@ -64,7 +72,7 @@ class RowIndex {
   size_t dimension_;
   const AttributeColumns* columns_;
   std::shared_ptr<RecordArena> rows_ = std::make_shared<RecordArena>();
-  absl::flat_hash_map<uint64_t, RecordHandle> live_rows_;
+  ConcurrentIdMap latest_rows_;
   std::shared_ptr<RowCellPool> cells_ = std::make_shared<RowCellPool>(columns_->size());
   CellDirectory directory_;
   // The rows that are far from every cell, so that no centroid would lead a query to them. Every

@@ -6,6 +6,8 @@
 #include <span>
 #include <string_view>
 
+#include "util/record_arena.h"
+
 namespace flashvec {
 
 class RowCell;
@@ -30,6 +32,10 @@ struct WrittenRow {
   std::atomic<uint64_t> end_revision = UINT64_MAX;
   // Only for the writer: the present cell of a live row.
   RowCell* cell = nullptr;
+  // The earlier row of this id in the same index, or 0.
+  RecordHandle previous_row = 0;
+  // The factor that restores the original vector's norm.
+  float scale = 1;
   uint32_t tuple_size = 0;
   uint32_t dimension = 0;
 };

@@ -1,6 +1,7 @@
 #include "serve/delta/version_delta.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include <absl/container/flat_hash_set.h>
@@ -8,6 +9,7 @@
 #include <absl/strings/str_format.h>
 
 #include "index/attributes/attribute_tuple.h"
+#include "index/id_index/row_record.h"
 
 namespace flashvec {
 namespace {
@@ -34,6 +36,34 @@ std::vector<uint64_t> DeltaSnapshot::SelectHiddenIds(std::span<const uint64_t> i
     if (state / 2 <= hidden_count) hidden_ids.push_back(ids[index]);
   }
   return hidden_ids;
+}
+
+bool DeltaSnapshot::IsHidden(uint64_t id) const {
+  const uint32_t state = id_states->FindValue(id);
+  return state != 0 && state / 2 <= hidden_count;
+}
+
+std::string DeltaSnapshot::ApplyUpdates(uint64_t id, std::string_view tuple,
+                                        uint64_t after_revision, uint64_t last_revision) const {
+  std::string updated_tuple;
+  for (const ColumnUpdates& column : updates) {
+    const std::string_view key = ConsumeKey(tuple);
+    const RecordHandle update = column.IsEmpty() ? 0 : column.latest_updates().FindValue(id);
+    CHECK_OK(AppendKey(column.FindKey(update, after_revision, last_revision).value_or(key),
+                       updated_tuple));
+  }
+  return updated_tuple;
+}
+
+std::string DeltaSnapshot::EncodeWrittenRow(const Codec& codec, const RowSnapshot& rows,
+                                            uint64_t id, uint64_t last_revision) const {
+  const WrittenRow* row = rows.FindRow(id, last_revision);
+  if (row == nullptr) return {};
+  std::vector<float> vector(codec.ToProto().center().begin(), codec.ToProto().center().end());
+  vector.resize(codec.dimension());
+  for (size_t i = 0; i < vector.size(); ++i) vector[i] += row->scale * row->GetVector()[i];
+  return EncodeRowRecord(id, vector, ComponentType::kFloat32,
+                         ApplyUpdates(id, row->GetTuple(), row->revision, last_revision));
 }
 
 VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_count,
@@ -63,6 +93,9 @@ void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
   } else {
     for (const uint64_t id : write.ids) HideId(id, /*gets_new_row=*/false);
   }
+  if (state_.hidden_count == hidden_counts_.rbegin()->second) return;
+  const std::lock_guard lock(mutex_);
+  hidden_counts_[write.revision] = state_.hidden_count;
 }
 
 void VersionDelta::ApplyUpdate(const ProjectedWrite& write) {
@@ -105,9 +138,13 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint now) {
       changed_shards.insert(shard);
       rows = &shard->rows;
     }
+    const float& largest =
+        *std::ranges::max_element(vector, {}, [](float x) { return std::abs(x); });
+    const float original_largest = largest;
     CHECK_OK(CanonicalizeVector(codec_.metric(), vector));
+    const float scale = largest == 0 ? 1 : original_largest / largest;
     for (size_t i = 0; i < origin.size(); ++i) vector[i] -= origin[i];
-    rows->InsertRow(id, vector, tuple, write.revision);
+    rows->InsertRow(id, vector, tuple, write.revision, scale);
   }
   for (Shard* shard : changed_shards) {
     PastRows past{write.revision, now, shard->rows.TakeSnapshot()};
@@ -133,7 +170,7 @@ void VersionDelta::HideId(uint64_t id, bool gets_new_row) {
 }
 
 VersionDelta::Shard* VersionDelta::FindLocalShard(uint64_t id) {
-  const auto shard = shards_.find(MixBits(id) % shard_count_);
+  const auto shard = shards_.find(GetWrittenRowShard(id, shard_count_));
   return shard != shards_.end() ? &shard->second : nullptr;
 }
 
@@ -141,7 +178,8 @@ void VersionDelta::Publish(TimePoint time) {
   auto snapshot = std::make_shared<DeltaSnapshot>(state_);
   snapshot->id_states = id_states_.ShareTable();
   snapshot->common_rows = common_rows_.TakeSnapshot();
-  snapshot->memory_bytes = id_states_.GetMemoryBytes() + common_rows_.GetMemoryBytes();
+  snapshot->memory_bytes = id_states_.GetMemoryBytes() + common_rows_.GetMemoryBytes() +
+                           hidden_counts_.size() * sizeof(*hidden_counts_.begin());
   for (const auto& writer : updates_) {
     snapshot->updates.push_back(writer != nullptr ? writer->TakeSnapshot() : ColumnUpdates());
     if (writer != nullptr) snapshot->memory_bytes += writer->GetMemoryBytes();
@@ -165,6 +203,16 @@ std::shared_ptr<const DeltaSnapshot> VersionDelta::GetSnapshot(TimePoint time,
                                        &Publication::time);
   while (next != publications_.end() && next[-1].snapshot->revision < min_revision) ++next;
   return next[-1].snapshot;
+}
+
+std::shared_ptr<const DeltaSnapshot> VersionDelta::FindLookupSnapshot(uint64_t revision) const {
+  auto snapshot = std::make_shared<DeltaSnapshot>(*GetSnapshot());
+  const std::lock_guard lock(mutex_);
+  const auto next = hidden_counts_.upper_bound(revision);
+  if (next == hidden_counts_.begin()) return nullptr;
+  snapshot->revision = revision;
+  snapshot->hidden_count = std::prev(next)->second;
+  return snapshot;
 }
 
 absl::StatusOr<RowSnapshot> VersionDelta::FindShardRows(uint32_t shard, uint64_t revision) const {

@@ -15,8 +15,11 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/status/statusor.h>
 
 #include "index/attributes/column_updates.h"
@@ -27,11 +30,23 @@
 
 namespace flashvec {
 
+inline uint32_t GetWrittenRowShard(uint64_t id, uint32_t shard_count) {
+  return MixBits(id) % shard_count;
+}
+
 // A delta at one revision. Thread-safe, and takes no lock.
 struct DeltaSnapshot {
   // Returns, in any order, those that an upsert or a delete has named. Their entries in the lists
   // are obsolete.
   std::vector<uint64_t> SelectHiddenIds(std::span<const uint64_t> ids) const;
+  bool IsHidden(uint64_t id) const;
+
+  // `last_revision` is at most `revision` in both. The first returns `tuple` with the id's updates
+  // in that range. The second returns the row record of `id` in `rows`, or nothing if it is absent.
+  std::string ApplyUpdates(uint64_t id, std::string_view tuple, uint64_t after_revision,
+                           uint64_t last_revision) const;
+  std::string EncodeWrittenRow(const Codec& codec, const RowSnapshot& rows, uint64_t id,
+                               uint64_t last_revision) const;
 
   uint64_t revision = 0;
   bool has_signed_ids = false;
@@ -72,6 +87,10 @@ class VersionDelta {
   // `min_revision`, or else the latest.
   std::shared_ptr<const DeltaSnapshot> GetSnapshot(TimePoint time = TimePoint::max(),
                                                    uint64_t min_revision = 0) const;
+
+  // Returns a snapshot of exactly `revision` that is valid only for lookups by id, or null if that
+  // precedes the base revision. `revision` is at most that of GetSnapshot.
+  std::shared_ptr<const DeltaSnapshot> FindLookupSnapshot(uint64_t revision) const;
 
   // For the query of another node. `revision` is at most that of GetSnapshot. Returns UNAVAILABLE
   // if `shard` is not local or `revision` has expired.
@@ -115,6 +134,8 @@ class VersionDelta {
   mutable std::mutex mutex_;
   // Ascending, and never empty.
   std::deque<Publication> publications_;
+  // DeltaSnapshot::hidden_count at the base revision, and after each write that has changed it.
+  absl::btree_map<uint64_t, uint64_t> hidden_counts_ = {{state_.revision, 0}};
 };
 
 }  // namespace flashvec

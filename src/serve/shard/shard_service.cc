@@ -7,6 +7,7 @@
 #include <absl/strings/str_format.h>
 
 #include "serve/delta/delta_follower.h"
+#include "serve/shard/row_lookup.h"
 
 namespace flashvec {
 namespace {
@@ -190,6 +191,9 @@ ResponseTask AnswerShardRequest(ShardSearcher& searcher, pb::NodeMethod method,
   }
   if (method == pb::NODE_METHOD_FETCH_LISTS) {
     co_return co_await CopyLists(searcher, scope, UnpackBlockIds<ListId>(request.block_ids()));
+  }
+  if (method == pb::NODE_METHOD_LOOK_UP_ROWS) {
+    co_return co_await AnswerRowLookup(searcher, scope, request);
   }
   co_return co_await RunTask(searcher, scope, method, request);
 }

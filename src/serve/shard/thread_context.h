@@ -13,6 +13,8 @@
 
 namespace flashvec {
 
+class ThreadPool;  // util/thread_pool.h
+
 struct ServingThreadOptions {
   std::shared_ptr<const Security> security;
   DriveArray* drives = nullptr;
@@ -23,6 +25,9 @@ struct ServingThreadOptions {
   GroupCache* group_cache = nullptr;
   std::function<void(const VersionData&, ListId)> report_damaged_list;
   TrafficSampler* sampler = nullptr;
+  // For the pages of an id index that are not on the drives.
+  ObjectStore* store = nullptr;
+  ThreadPool* store_pool = nullptr;
 };
 
 // What all requests of one serving thread use. Confined to that thread.

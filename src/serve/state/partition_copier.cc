@@ -168,7 +168,7 @@ std::string PartitionCopier::SerializeGroups(uint32_t partition, GroupMask group
 }
 
 uint64_t PartitionCopier::GetGroupChecksum(uint32_t partition) const {
-  return version_.manifest().partitions(static_cast<int>(partition)).group_blocks().checksum();
+  return GetPartitionOrBucket(version_.manifest(), partition).group_blocks().checksum();
 }
 
 absl::Status PartitionCopier::ForEachBatch(const LocalPartition& partition,

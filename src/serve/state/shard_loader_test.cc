@@ -9,6 +9,7 @@
 #include <gtest/gtest.h>
 
 #include "index/encoding/list_format.h"
+#include "index/id_index/id_pages.h"
 #include "serve/testing/built_version.h"
 #include "storage/drives/drive.h"
 #include "storage/testing/test_drives.h"
@@ -35,6 +36,9 @@ class ShardLoaderTest : public ::testing::Test {
       const size_t group_block_count =
           1 + (contents.group_blocks().size() + 32) / manifest.codec().list_bytes();
       row_count += (contents.list_count() + group_block_count + row_size - 1) / row_size;
+    }
+    for (const uint32_t bucket : ListShardBuckets(manifest, shard)) {
+      row_count += (GetPartitionOrBucket(manifest, bucket).list_count() + row_size - 1) / row_size;
     }
     return row_count * kStripeUnitBlocks * GetVersion().data->codec().list_bytes();
   }
