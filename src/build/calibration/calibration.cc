@@ -19,6 +19,7 @@
 #include "build/calibration/recall_requirements.h"
 #include "build/calibration/sample_bounds.h"
 #include "build/calibration/tied_distances.h"
+#include "build/calibration/tier_limits.h"
 #include "index/kernels/kmeans.h"
 #include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
@@ -39,6 +40,11 @@ constexpr size_t kMaxAnchorValueCount = 32'768;
 constexpr size_t kMinAnchorLimit = 32;
 
 constexpr double kOutlierShare = 0.005;
+
+// Counts never fall as k grows, so a small k whose codes barely suffice would raise those of all.
+// With a precise tier, it may have this multiple of the lists of the k that the codes are sized
+// for.
+constexpr double kMaxSmallKListRatio = 1.1;
 
 using Samples = std::span<const pb::QuerySample* const>;
 
@@ -84,12 +90,32 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
   // The largest k comes first, so that most lists are fetched in one batch.
   for (int i = state.model().knots_size() - 1; i >= 0; --i) {
     const pb::ProbeKnot& knot = state.model().knots(i);
+    if (knot.k() < state.model().tier_limits().min_compact_k()) {
+      // The sample bounds need the features of the first curve.
+      *sample.mutable_curves(0) = sample.curves(i + 1);
+      break;
+    }
     if (!IsQueryMeasured(state, query_index, knot.k())) continue;
     ASSIGN_OR_RETURN(*sample.mutable_curves(i),
                      MeasureFitCurve(state.report().promise(), model, knot, measured_ks[i],
                                      state.has_extended_curves(), evaluator));
   }
   return absl::OkStatus();
+}
+
+// With a precise tier, the deep cases are costly and rare, so only some queries measure them.
+absl::Status MeasureExclusions(const pb::CalibrationState& state, const ProbeModel& model,
+                               size_t query_index, QueryEvaluator& evaluator,
+                               pb::QuerySample& sample) {
+  std::vector<ExclusionCase> cases = GetExclusionCases(state);
+  if (state.model().has_tier_limits() &&
+      query_index >= std::max<size_t>(kCalibrationBlockSize, state.query_count() * 2 / 5)) {
+    for (ExclusionCase& exclusion : cases) {
+      exclusion.is_skipped = exclusion.excluded_count >= kMinSmoothK || exclusion.k > kMinSmoothK;
+    }
+  }
+  return MeasureExclusionCurves(state.report().promise().target(), state.has_extended_curves(),
+                                model, cases, evaluator, sample);
 }
 
 // Returns one query, without a curve or affinities, for each of `samples`.
@@ -115,6 +141,24 @@ std::vector<FitQuery> SelectCurves(Samples samples, std::vector<FitQuery> querie
   return queries;
 }
 
+// Keeps the fit from measuring long curves at a small k whose codes are too coarse.
+void LimitSmallPilotKnots(Samples samples, pb::CalibrationState& state) {
+  pb::ProbeModel& model = *state.mutable_model();
+  for (int i = model.knots_size() - 1; i >= 0; --i) {
+    pb::ProbeKnot& knot = *model.mutable_knots(i);
+    if (!MayLeaveCompactTier(state, knot.k())) continue;
+    SampleMoments recalls;
+    for (const pb::QuerySample* sample : samples) {
+      const auto& values = sample->curves(i).recalls();
+      if (!values.empty()) recalls.AddValue(*values.rbegin());
+    }
+    if (IsRecallBelow(recalls.GetMean(), state.report().promise().target())) {
+      return MoveToPreciseTier(knot.k(), model);
+    }
+    knot.set_max_list_count(std::min(knot.max_list_count(), model.knots(i + 1).max_list_count()));
+  }
+}
+
 void FitPilotModel(Samples samples, pb::CalibrationState& state) {
   const pb::RecallPromise& promise = state.report().promise();
   pb::ProbeModel& model = *state.mutable_model();
@@ -130,6 +174,8 @@ void FitPilotModel(Samples samples, pb::CalibrationState& state) {
     knot.set_group_count(min_group_count *
                          (state.has_extended_curves() ? kCurveExtensionFactor : 1));
   }
+  if (samples[0]->has_precise_tier()) model.mutable_tier_limits();
+  LimitSmallPilotKnots(samples, state);
   // The penalty saves lists where results come from many groups, and costs some elsewhere.
   SampleMoments gains;
   for (const pb::QuerySample* sample : samples) {
@@ -160,6 +206,13 @@ void StoreFrequentQueries(Samples samples, std::span<const FitQuery> queries,
   }
 }
 
+size_t PredictListCount(const pb::ProbeKnot& knot, const pb::RecallCurve& curve,
+                        std::span<const float> affinities) {
+  const double prediction = EvaluateRegression(knot.regressions(0), curve.features(), affinities);
+  return std::min<size_t>(RoundListCount(ApplyLink(knot.link(), prediction)),
+                          knot.max_list_count());
+}
+
 // At the knots for which `sample` has a curve.
 SampleMoments ComputeFittedRecalls(const pb::ProbeModel& model, const pb::QuerySample& sample,
                                    std::span<const float> affinities) {
@@ -167,13 +220,41 @@ SampleMoments ComputeFittedRecalls(const pb::ProbeModel& model, const pb::QueryS
   for (int i = 0; i < model.knots_size(); ++i) {
     const pb::ProbeKnot& knot = model.knots(i);
     const pb::RecallCurve& curve = sample.curves(i);
-    if (curve.recalls().empty()) continue;
-    const double prediction = EvaluateRegression(knot.regressions(0), curve.features(), affinities);
-    const size_t list_count =
-        std::min<size_t>(RoundListCount(ApplyLink(knot.link(), prediction)), knot.max_list_count());
+    if (curve.recalls().empty() || knot.k() < model.tier_limits().min_compact_k()) continue;
+    const size_t list_count = PredictListCount(knot, curve, affinities);
     recalls.AddValue(InterpolatedCurve(curve).GetRecall(static_cast<double>(list_count)));
   }
   return recalls;
+}
+
+// From the largest k downward, until one belongs in the precise tier.
+absl::Status FitFinalKnots(Samples samples, const std::vector<FitQuery>& queries,
+                           bool accepts_saturation, pb::CalibrationState& state) {
+  pb::ProbeModel& model = *state.mutable_model();
+  double max_mean_count = 0;
+  for (int i = model.knots_size() - 1; i >= 0; --i) {
+    pb::ProbeKnot& knot = *model.mutable_knots(i);
+    if (knot.k() < model.tier_limits().min_compact_k()) {
+      MoveToPreciseTier(knot.k(), model);
+      break;
+    }
+    const bool may_leave = MayLeaveCompactTier(state, knot.k());
+    const std::vector<FitQuery> knot_queries = SelectCurves(samples, queries, i);
+    absl::Status status = FitFinalKnot(state.report().promise(), knot_queries, knot,
+                                       accepts_saturation && !may_leave);
+    if (!status.ok() && !may_leave) return status;
+    SampleMoments counts;
+    for (const FitQuery& query : knot_queries) {
+      counts.AddValue(static_cast<double>(PredictListCount(knot, *query.curve, query.affinities)));
+    }
+    if (!may_leave) {
+      max_mean_count = kMaxSmallKListRatio * counts.GetMean();
+    } else if (!status.ok() || counts.GetMean() > max_mean_count) {
+      MoveToPreciseTier(knot.k(), model);
+      break;
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::CalibrationState& state) {
@@ -190,10 +271,7 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
     ComputeAffinities(model.anchors(), state.metric(), samples[i]->vector(), affinities[i]);
     queries[i].affinities = affinities[i];
   }
-  for (int i = 0; i < model.knots_size(); ++i) {
-    RETURN_IF_ERROR(FitFinalKnot(state.report().promise(), SelectCurves(samples, queries, i),
-                                 *model.mutable_knots(i), accepts_saturation));
-  }
+  RETURN_IF_ERROR(FitFinalKnots(samples, queries, accepts_saturation, state));
   std::vector<SampleMoments> recalls(samples.size());
   for (size_t i = 0; i < samples.size(); ++i) {
     recalls[i] = ComputeFittedRecalls(model, *samples[i], affinities[i]);
@@ -206,11 +284,22 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
 absl::Status FitExclusions(Samples samples, bool accepts_saturation, pb::CalibrationState& state) {
   const std::vector<FitQuery> queries = ClusterQueries(samples, state);
   const std::vector<ExclusionCase> cases = GetExclusionCases(state);
+  const pb::RecallPromise& promise = state.report().promise();
+  const bool has_precise_tier = state.model().has_tier_limits();
+  std::vector<pb::ProbeKnot*> coarse_knots;
   for (int i = 0; i < std::ssize(cases); ++i) {
-    RETURN_IF_ERROR(FitExclusionPoint(
-        state.report().promise(), cases[i].excluded_count, SelectCurves(samples, queries, i),
-        *state.mutable_model()->mutable_knots(cases[i].knot_index), accepts_saturation));
+    pb::ProbeKnot& knot = *state.mutable_model()->mutable_knots(cases[i].knot_index);
+    const std::vector<FitQuery> case_queries = SelectCurves(samples, queries, i);
+    if (cases[i].tier == ListTier::kPrecise) {
+      FitPrecisePoint(promise, cases[i].excluded_count, case_queries, knot);
+      continue;
+    }
+    absl::Status status = FitExclusionPoint(promise, cases[i].excluded_count, case_queries, knot,
+                                            accepts_saturation && !has_precise_tier);
+    if (!status.ok() && !has_precise_tier) return status;
+    if (!status.ok()) coarse_knots.push_back(&knot);
   }
+  for (pb::ProbeKnot* knot : coarse_knots) knot->clear_exclusions();
   state.mutable_model()->set_calibrated_page_count(kMaxPageCount);
   return absl::OkStatus();
 }
@@ -236,7 +325,8 @@ absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, const Calibrat
       RETURN_IF_ERROR(FitFilterKnots(samples, state));
       return pb::CALIBRATION_ROUND_GATE;
     default:
-      RETURN_IF_ERROR(ApplyFilterGate(samples, state.report().promise()));
+      ASSIGN_OR_RETURN(const bool have_filters_passed, ApplyFilterGate(samples, state));
+      if (!have_filters_passed) return pb::CALIBRATION_ROUND_GATE;
       ASSIGN_OR_RETURN(const bool has_passed, ApplyGate(samples, attempt, state));
       return has_passed ? pb::CALIBRATION_ROUND_DONE : pb::CALIBRATION_ROUND_GATE;
   }
@@ -251,8 +341,7 @@ absl::Status MeasureQuery(const pb::CalibrationState& state, const ProbeModel& m
     case pb::CALIBRATION_ROUND_FIT:
       return MeasureFitCurves(state, model, query_index, evaluator, sample);
     case pb::CALIBRATION_ROUND_EXCLUSIONS:
-      return MeasureExclusionCurves(promise.target(), state.has_extended_curves(), model,
-                                    GetExclusionCases(state), evaluator, sample);
+      return MeasureExclusions(state, model, query_index, evaluator, sample);
     default:
       return MeasureGateOutcomes(state, model, query_index, evaluator, sample);
   }
@@ -321,6 +410,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     sample.mutable_vector()->Assign(query.vector.begin(), query.vector.end());
     NormalizeQuery(state.metric(), {sample.mutable_vector()->mutable_data(), query.vector.size()});
     sample.set_has_raw_encoding(searcher.codec().encoding() == kRawEncoding);
+    sample.set_has_precise_tier(searcher.codec().ToProto().has_precise_tier());
     sample.set_has_filters(!searcher.codec().ToProto().attributes().empty());
     if (!queries.filter_cases.empty()) {
       RETURN_IF_ERROR(MeasureFilterCases(state, model, searcher,

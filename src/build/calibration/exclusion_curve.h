@@ -11,6 +11,7 @@
 
 #include "build/calibration/query_evaluator.h"
 #include "flashvec/internal/calibration.pb.h"
+#include "index/query/list_tier.h"
 
 namespace flashvec {
 
@@ -33,6 +34,9 @@ struct ExclusionCase {
   uint32_t k = 0;
   uint32_t excluded_count = 0;
   ExcludedSet excluded_set = ExcludedSet::kNearestRows;
+  ListTier tier = ListTier::kCompact;
+  // MeasureExclusionCurves leaves its curve empty.
+  bool is_skipped = false;
 
   size_t GetResultCount() const { return size_t{k} + excluded_count; }
 };
@@ -40,13 +44,14 @@ struct ExclusionCase {
 // The limit of `promise`, reduced so that at least one of `vector_count` rows remains.
 uint32_t GetMaxExcludedCount(const pb::RecallPromise& promise, uint64_t vector_count);
 
-// The cases to calibrate for the knots of `model`, in ascending order of `excluded_count`.
+// The cases to calibrate for the knots of `model`, in ascending order of `tier`, and then of
+// `excluded_count`.
 std::vector<ExclusionCase> ListExclusionCases(const pb::ProbeModel& model,
                                               uint32_t max_excluded_count);
 
 // Appends to `sample` one curve for each of `cases`, a result of ListExclusionCases. The
-// `list_counts` of these curves are values of the probe k. `is_extended` is
-// CalibrationState.has_extended_curves.
+// `list_counts` of these curves are values of the probe k, or of PrecisePoint.list_count.
+// `is_extended` is CalibrationState.has_extended_curves.
 absl::Status MeasureExclusionCurves(double target, bool is_extended, const ProbeModel& model,
                                     std::span<const ExclusionCase> cases, QueryEvaluator& evaluator,
                                     pb::QuerySample& sample);

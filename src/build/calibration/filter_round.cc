@@ -219,6 +219,16 @@ absl::Status FitKnot(const pb::RecallPromise& promise, KnotSample& sample) {
                       sample.Describe(), promise.target()));
 }
 
+// Makes the filtered queries up to the next calibrated k after `k` check their codes. Returns false
+// if they already do, or have no precise tier to change to.
+bool RaiseMinFilteredK(uint32_t k, pb::ProbeModel& model) {
+  if (!model.has_tier_limits() || k < model.tier_limits().min_filtered_k()) return false;
+  const std::vector<uint32_t> ks = GetFilterKs(model);
+  const auto next = std::ranges::upper_bound(ks, k);
+  model.mutable_tier_limits()->set_min_filtered_k(next == ks.end() ? UINT32_MAX : *next);
+  return true;
+}
+
 }  // namespace
 
 absl::Status MeasureFilterCases(const pb::CalibrationState& state, const ProbeModel& model,
@@ -250,14 +260,19 @@ absl::Status FitFilterKnots(std::span<const pb::QuerySample* const> samples,
                             pb::CalibrationState& state) {
   for (auto& [key, sample] : GroupCurvesByKnot(samples)) {
     if (sample.queries.size() < kMinCurveCount) continue;
-    RETURN_IF_ERROR(FitKnot(state.report().promise(), sample));
+    if (absl::Status status = FitKnot(state.report().promise(), sample); !status.ok()) {
+      if (!state.model().has_tier_limits()) return status;
+      RaiseMinFilteredK(sample.knot.k(), *state.mutable_model());
+      continue;
+    }
     *state.mutable_model()->add_filter_knots() = std::move(sample.knot);
   }
   return absl::OkStatus();
 }
 
-absl::Status ApplyFilterGate(std::span<const pb::QuerySample* const> samples,
-                             const pb::RecallPromise& promise) {
+absl::StatusOr<bool> ApplyFilterGate(std::span<const pb::QuerySample* const> samples,
+                                     pb::CalibrationState& state) {
+  const pb::RecallPromise& promise = state.report().promise();
   for (const auto& [key, sample] : GroupCurvesByKnot(samples)) {
     std::vector<SearchOutcome> outcomes;
     outcomes.reserve(sample.queries.size());
@@ -265,11 +280,12 @@ absl::Status ApplyFilterGate(std::span<const pb::QuerySample* const> samples,
       outcomes.push_back({query.curve->list_counts(0), query.curve->recalls(0)});
     }
     if (const auto result = CheckRecallAtK(promise, sample.knot.k(), outcomes); !result.ok()) {
+      if (RaiseMinFilteredK(sample.knot.k(), *state.mutable_model())) return false;
       return absl::OutOfRangeError(
           absl::StrCat(sample.Describe(), ": ", result.status().message()));
     }
   }
-  return absl::OkStatus();
+  return true;
 }
 
 }  // namespace flashvec

@@ -36,10 +36,11 @@ absl::Status MeasureFilterCases(const pb::CalibrationState& state, const ProbeMo
                                 std::span<const FilterCase> cases, pb::QuerySample& sample);
 
 // Both take the samples of their round in query order, and return OUT_OF_RANGE if the filters of
-// some kind miss the promise.
+// some kind miss the promise. With a precise tier they first raise TierLimits.min_filtered_k, and
+// the gate then returns false.
 absl::Status FitFilterKnots(std::span<const pb::QuerySample* const> samples,
                             pb::CalibrationState& state);
-absl::Status ApplyFilterGate(std::span<const pb::QuerySample* const> samples,
-                             const pb::RecallPromise& promise);
+absl::StatusOr<bool> ApplyFilterGate(std::span<const pb::QuerySample* const> samples,
+                                     pb::CalibrationState& state);
 
 }  // namespace flashvec

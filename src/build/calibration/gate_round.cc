@@ -15,6 +15,7 @@
 #include "build/calibration/exclusion_curve.h"
 #include "build/calibration/recall_curve.h"
 #include "build/calibration/recall_gate.h"
+#include "build/calibration/tier_limits.h"
 #include "index/kernels/exact_search.h"
 #include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
@@ -29,6 +30,9 @@ using Samples = std::span<const pb::QuerySample* const>;
 
 // For each retry, the factor for the counts of the knots at which the gate measured a shortfall.
 constexpr std::array kRetryCountFactors = {1.05, 1.1, 1.2, 1.5, 2.0, 2.0};
+
+// A small k whose shortfall outlasts this many retries lacks precision, not lists.
+constexpr uint32_t kMaxCompactRetryCount = 2;
 
 // The standard error of fewer queries is too unreliable to refuse a k.
 constexpr size_t kMinBelowRangeSampleCount = 8;
@@ -63,12 +67,30 @@ void AddKnotIndices(const pb::ProbeModel& model, uint32_t k, std::set<uint32_t>&
   if (upper->k() > k) indices.insert(upper - model.knots().begin() - 1);
 }
 
+uint32_t ScaleCount(double factor, uint32_t count) {
+  return static_cast<uint32_t>(std::min<double>(std::ceil(factor * count), UINT32_MAX));
+}
+
+void ScalePreciseCounts(double factor, pb::ProbeKnot& knot) {
+  for (pb::PrecisePoint& point : *knot.mutable_precise_points()) {
+    point.set_list_count(ScaleCount(factor, point.list_count()));
+  }
+}
+
 void RaiseKnots(const std::set<uint32_t>& indices, pb::CalibrationState& state) {
   uint32_t min_group_count = 0;
   for (uint32_t index = 0; pb::ProbeKnot& knot : *state.mutable_model()->mutable_knots()) {
     if (indices.contains(index++)) ScaleCounts(kRetryCountFactors[state.gate_retry_count()], knot);
     min_group_count = std::max(min_group_count, knot.group_count());
     knot.set_group_count(min_group_count);
+  }
+  // The counts of a k in the precise tier may be interpolated between any of the knots.
+  pb::ProbeModel& model = *state.mutable_model();
+  if (!indices.empty() && model.knots(*indices.begin()).k() < model.tier_limits().min_compact_k()) {
+    for (uint32_t index = 0; pb::ProbeKnot& knot : *model.mutable_knots()) {
+      if (indices.contains(index++)) continue;
+      ScalePreciseCounts(kRetryCountFactors[state.gate_retry_count()], knot);
+    }
   }
   state.set_gate_retry_count(state.gate_retry_count() + 1);
 }
@@ -78,9 +100,9 @@ void RaiseKnots(const std::set<uint32_t>& indices, pb::CalibrationState& state) 
 void RaiseExclusionPoints(double factor, pb::ProbeModel& model) {
   for (pb::ProbeKnot& knot : *model.mutable_knots()) {
     for (pb::ExclusionPoint& point : *knot.mutable_exclusions()) {
-      point.set_probe_k(
-          static_cast<uint32_t>(std::min<double>(std::ceil(factor * point.probe_k()), UINT32_MAX)));
+      point.set_probe_k(ScaleCount(factor, point.probe_k()));
     }
+    ScalePreciseCounts(factor, knot);
   }
 }
 
@@ -93,6 +115,7 @@ bool DisableInterpolation(uint32_t k, pb::ProbeModel& model) {
   const pb::ProbeKnot& lower = *(upper - 1);
   pb::ProbeKnot copy = *upper;
   copy.set_k(lower.k());
+  copy.clear_precise_points();
   if (copy.SerializeAsString() == lower.SerializeAsString()) return false;
   copy.set_k(lower.k() + 1);
   const auto index = upper - knots.begin();
@@ -261,6 +284,65 @@ absl::Status CheckMissedRequest(const pb::ExclusionLimit& request, Samples sampl
   return absl::OkStatus();
 }
 
+// Fills QuerySample.displaced_curves at one knot for each factor of 10. Codes misrank a smaller
+// share of more results, so it ends at the first k with the tail rule.
+absl::Status MeasureDisplacedAnswers(uint32_t max_excluded_count, const ProbeModel& model,
+                                     QueryEvaluator& evaluator, pb::QuerySample& sample) {
+  for (uint32_t min_k = 0; const pb::ProbeKnot& knot : model.proto().knots()) {
+    pb::RecallCurve& curve = *sample.add_displaced_curves();
+    if (knot.k() < min_k) continue;
+    min_k = knot.k() < kTailRuleMinK ? 10 * knot.k() : UINT32_MAX;
+    const auto ids = evaluator.ListNearestIds(std::min(knot.k(), max_excluded_count));
+    ASSIGN_OR_RETURN(const auto outcome, evaluator.EvaluateExclusions(knot.k(), ids, model));
+    AddOutcome(outcome, curve);
+  }
+  return absl::OkStatus();
+}
+
+// Returns whether more lists must correct `outcomes`, or OUT_OF_RANGE if they cannot.
+absl::StatusOr<bool> HasExclusionShortfall(const pb::CalibrationState& state, uint32_t k,
+                                           uint32_t excluded_count,
+                                           std::span<const SearchOutcome> outcomes) {
+  if (outcomes.empty()) return false;
+  const pb::RecallPromise& promise = state.report().promise();
+  const auto row = CheckRecallAtK(promise, k, outcomes);
+  const absl::Status status = row.ok() ? CheckMeasuredRecall(promise, *row) : row.status();
+  if (status.ok()) return false;
+  if (row.ok() && state.gate_retry_count() < kRetryCountFactors.size()) return true;
+  return absl::OutOfRangeError(absl::StrFormat("with %d excluded ids (see --max-excluded-ids): %s",
+                                               excluded_count, status.message()));
+}
+
+// Moves the requests of a knot that miss the target with the codes to the precise tier, and then
+// sets `has_passed` to false. Otherwise returns the result of HasExclusionShortfall.
+absl::StatusOr<bool> CheckDisplacedAnswers(Samples samples, pb::CalibrationState& state,
+                                           bool& has_passed) {
+  bool has_any_shortfall = false;
+  for (int i = 0; i < state.model().knots_size(); ++i) {
+    std::vector<SearchOutcome> outcomes;
+    for (const pb::QuerySample* sample : samples) {
+      if (i >= sample->displaced_curves_size()) continue;
+      for (const float recall : sample->displaced_curves(i).recalls()) {
+        outcomes.push_back({.recall = recall, .weight = sample->weight()});
+      }
+    }
+    pb::ProbeKnot& knot = *state.mutable_model()->mutable_knots(i);
+    const auto has_shortfall = HasExclusionShortfall(state, knot.k(), knot.k(), outcomes);
+    const bool may_move = knot.k() >= state.model().tier_limits().min_compact_k() &&
+                          MayLeaveCompactTier(state, knot.k());
+    if (has_shortfall.value_or(true) && (may_move || !knot.exclusions().empty())) {
+      // The codes also decide whether a row counts as displaced.
+      if (knot.exclusions().empty()) MoveToPreciseTier(knot.k(), *state.mutable_model());
+      knot.clear_exclusions();
+      has_passed = false;
+      continue;
+    }
+    RETURN_IF_ERROR(has_shortfall.status());
+    has_any_shortfall |= *has_shortfall;
+  }
+  return has_any_shortfall;
+}
+
 }  // namespace
 
 void ScaleCounts(double factor, pb::ProbeKnot& knot) {
@@ -268,8 +350,9 @@ void ScaleCounts(double factor, pb::ProbeKnot& knot) {
   pb::ProbeLink& link = *knot.mutable_link();
   for (float& log_count : *link.mutable_log_counts()) log_count += increase;
   link.set_min_log_count(link.min_log_count() + increase);
-  knot.set_max_list_count(static_cast<uint32_t>(std::ceil(factor * knot.max_list_count())));
-  knot.set_group_count(static_cast<uint32_t>(std::ceil(factor * knot.group_count())));
+  knot.set_max_list_count(ScaleCount(factor, knot.max_list_count()));
+  knot.set_group_count(ScaleCount(factor, knot.group_count()));
+  ScalePreciseCounts(factor, knot);
 }
 
 // A sample has one curve for each of GetGateKs, one for the smallest k with the most exclusions,
@@ -310,6 +393,9 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
       const SearchOutcome outcome,
       evaluator.EvaluateExclusions(ks.front(), evaluator.ListNearestIds(excluded_count), model));
   AddOutcome(outcome, *sample.mutable_curves(std::ssize(ks)));
+  if (model.proto().has_tier_limits()) {
+    RETURN_IF_ERROR(MeasureDisplacedAnswers(excluded_count, model, evaluator, sample));
+  }
   if (gate_index >= measured_count) return absl::OkStatus();
   return MeasureExclusionsBelowRange(state, model, evaluator, sample);
 }
@@ -331,10 +417,21 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
   ReportExclusionLimits(samples, state,
                         std::ssize(ks) + 1 + std::ssize(GetKsBelowRange(state.model())), report);
   bool has_passed = true;
+  ASSIGN_OR_RETURN(bool has_exclusion_shortfall, CheckDisplacedAnswers(samples, state, has_passed));
   for (int i = 0; i < std::ssize(ks); ++i) {
-    RETURN_IF_ERROR(CheckDenialStrata(promise, ks[i], samples, i, attempt.can_add_bits));
+    const absl::Status denial_status =
+        CheckDenialStrata(promise, ks[i], samples, i, attempt.can_add_bits);
     absl::StatusOr<pb::RecallAtK> result =
         CheckRecallAtK(promise, ks[i], CollectOutcomes(samples, i));
+    if (ks[i] >= state.model().tier_limits().min_compact_k() && MayLeaveCompactTier(state, ks[i]) &&
+        (!denial_status.ok() || !result.ok() ||
+         (state.gate_retry_count() >= kMaxCompactRetryCount &&
+          !CheckMeasuredRecall(promise, *result).ok()))) {
+      MoveToPreciseTier(ks[i], *state.mutable_model());
+      has_passed = false;
+      continue;
+    }
+    RETURN_IF_ERROR(denial_status);
     if (!result.ok()) {
       if (!DisableInterpolation(ks[i], *state.mutable_model())) return result.status();
       has_passed = false;
@@ -344,17 +441,11 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
     *report.add_results() = *std::move(result);
   }
   const bool can_retry = state.gate_retry_count() < kRetryCountFactors.size();
-  bool has_exclusion_shortfall = false;
-  if (const auto outcomes = CollectOutcomes(samples, std::ssize(ks)); !outcomes.empty()) {
-    const auto row = CheckRecallAtK(promise, ks.front(), outcomes);
-    const absl::Status status = row.ok() ? CheckMeasuredRecall(promise, *row) : row.status();
-    has_exclusion_shortfall = !status.ok();
-    if (has_exclusion_shortfall && !(row.ok() && can_retry)) {
-      return absl::OutOfRangeError(
-          absl::StrFormat("with %d excluded ids (see --max-excluded-ids): %s",
-                          promise.max_excluded_ids(), status.message()));
-    }
-  }
+  ASSIGN_OR_RETURN(
+      const bool has_deep_shortfall,
+      HasExclusionShortfall(state, ks.front(), GetMaxExcludedCount(promise, state.vector_count()),
+                            CollectOutcomes(samples, std::ssize(ks))));
+  has_exclusion_shortfall |= has_deep_shortfall;
   if (!has_passed) return false;
 
   std::set<uint32_t> raised_knot_indices;

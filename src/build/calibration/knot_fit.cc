@@ -89,6 +89,18 @@ absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(
           : ", but its confidence bound, a quantile or one kind of query is below its limit"));
 }
 
+absl::StatusOr<ProbePolicy> ChooseExclusionPolicy(const pb::RecallPromise& promise, uint32_t k,
+                                                  Queries queries, bool accepts_saturation) {
+  std::vector<double> difficulties(queries.size());
+  std::ranges::transform(queries, difficulties.begin(), [](const FitQuery& query) {
+    return PortableLog2(query.curve->first_list_count());
+  });
+  // The lists at each point of the curves already follow the query's difficulty.
+  return ChoosePolicyWithMargin(ChooseConstantPolicy, promise, k, queries, difficulties,
+                                kExclusionStratumErrorCount,
+                                /*rare_stratum_variance=*/std::nullopt, accepts_saturation);
+}
+
 void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& policy,
                    pb::ProbeKnot& knot) {
   knot.set_max_list_count(RoundListCount(policy.GetMaxLogCount()));
@@ -145,14 +157,8 @@ absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb:
 
 absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t excluded_count,
                                Queries queries, pb::ProbeKnot& knot, bool accepts_saturation) {
-  std::vector<double> difficulties(queries.size());
-  std::ranges::transform(queries, difficulties.begin(), [](const FitQuery& query) {
-    return PortableLog2(query.curve->first_list_count());
-  });
-  // The lists of a probe k already follow each query's difficulty.
-  const absl::StatusOr<ProbePolicy> policy = ChoosePolicyWithMargin(
-      ChooseConstantPolicy, promise, knot.k(), queries, difficulties, kExclusionStratumErrorCount,
-      /*rare_stratum_variance=*/std::nullopt, accepts_saturation);
+  const absl::StatusOr<ProbePolicy> policy =
+      ChooseExclusionPolicy(promise, knot.k(), queries, accepts_saturation);
   RETURN_IF_ERROR(
       AddContext(policy.status(),
                  absl::StrFormat("with %d excluded ids (see --max-excluded-ids)", excluded_count)));
@@ -165,6 +171,22 @@ absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t exclud
   }
   points.rbegin()->set_probe_k(probe_k);
   return absl::OkStatus();
+}
+
+void FitPrecisePoint(const pb::RecallPromise& promise, uint32_t removed_count, Queries queries,
+                     pb::ProbeKnot& knot) {
+  auto& points = *knot.mutable_precise_points();
+  size_t list_count = points.empty() ? 1 : points.rbegin()->list_count();
+  const auto policy =
+      ChooseExclusionPolicy(promise, knot.k(), queries, /*accepts_saturation=*/true);
+  for (const FitQuery& query : queries) {
+    list_count = std::max<size_t>(list_count, policy.ok() ? RoundListCount(policy->GetMaxLogCount())
+                                                          : *query.curve->list_counts().rbegin());
+  }
+  if (points.empty() || points.rbegin()->removed_count() < removed_count) {
+    points.Add()->set_removed_count(removed_count);
+  }
+  points.rbegin()->set_list_count(list_count);
 }
 
 }  // namespace flashvec

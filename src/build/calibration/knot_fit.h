@@ -30,4 +30,8 @@ absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t exclud
                                std::span<const FitQuery> queries, pb::ProbeKnot& knot,
                                bool accepts_saturation = false);
 
+// The same for the point of the precise lists. If no count suffices, it takes the largest measured.
+void FitPrecisePoint(const pb::RecallPromise& promise, uint32_t removed_count,
+                     std::span<const FitQuery> queries, pb::ProbeKnot& knot);
+
 }  // namespace flashvec

@@ -56,6 +56,14 @@ absl::StatusOr<LocalAnswer> QueryEvaluator::SearchWithProbeK(size_t k, size_t pr
   return searcher_.Search(model, query);
 }
 
+absl::StatusOr<LocalAnswer> QueryEvaluator::SearchPreciseLists(size_t k, size_t list_count,
+                                                               const ProbeModel& model) {
+  QuerySpec query = MakeQuery(k);
+  query.fixed_probe_k = 1;
+  query.fixed_precise_count = list_count;
+  return searcher_.Search(model, query);
+}
+
 SearchOutcome QueryEvaluator::ScoreAnswer(size_t k, const LocalAnswer& answer) const {
   return {.list_count = static_cast<uint32_t>(answer.scanned_list_count),
           .recall = static_cast<float>(scorer_.ComputeRecall(answer.ids, k))};

@@ -56,6 +56,11 @@ class QueryEvaluator {
   // Reads the lists that `model` chooses for `probe_k`.
   absl::StatusOr<LocalAnswer> SearchWithProbeK(size_t k, size_t probe_k, const ProbeModel& model);
 
+  // Reads the precise lists, of which a query of typical difficulty would read `list_count`.
+  absl::StatusOr<LocalAnswer> SearchPreciseLists(size_t k, size_t list_count,
+                                                 const ProbeModel& model);
+
+  const Codec& codec() const { return searcher_.codec(); }
   const RecallScorer& scorer() const { return scorer_; }
 
   SearchOutcome ScoreAnswer(size_t k, const LocalAnswer& answer) const;

@@ -133,13 +133,15 @@ std::string FormatIndex(const v1::IndexInfo& index) {
 }
 
 std::string FormatRecall(const v1::RecallSummary& recall) {
-  Rows rows = {{"K", "MEAN", "95% INTERVAL", "P01", "READS", "ROUTING"}};
+  Rows rows = {{"K", "MEAN", "95% INTERVAL", "P01", "READS", "MB", "ROUTING", "LISTS"}};
   for (const v1::RecallSummary::Result& result : recall.results()) {
     rows.push_back(
         {StrCat(result.k()), StrFormat("%.3f", result.recall_mean()),
          StrFormat("%.3f-%.3f", result.recall_mean_lower(), result.recall_mean_upper()),
          StrFormat("%.3f", result.recall_p01()), StrFormat("%.1f", result.reads_mean()),
-         result.routing_bytes_mean() > 0 ? FormatBytes(result.routing_bytes_mean()) : "-"});
+         result.read_bytes_mean() > 0 ? StrFormat("%.2f", result.read_bytes_mean() / 1e6) : "-",
+         result.routing_bytes_mean() > 0 ? FormatBytes(result.routing_bytes_mean()) : "-",
+         result.uses_precise_lists() ? "precise" : "main"});
   }
   return StrFormat("Recall on %d held-out %s:\n%s%s", recall.query_count(),
                    recall.is_verified_on_base_vectors_only()

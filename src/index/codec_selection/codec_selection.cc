@@ -7,6 +7,7 @@
 
 #include "index/codec_selection/sample_index.h"
 #include "index/encoding/list_layout.h"
+#include "index/recall_promise.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -14,8 +15,6 @@ namespace {
 
 constexpr double kMinBits = 2;
 constexpr double kExtraBitsByPrecisionStep[kMaxPrecisionStep] = {0, 0.5, 1.5, 3};
-// Above this result of GetExclusionMissFactor, even kMaxBitsPerDimension bits are too few.
-constexpr double kMaxExclusionMissFactor = 500;
 constexpr double kInfiniteCost = std::numeric_limits<double>::infinity();
 
 // Exponents of the cost model are multiples of 1/4 and computed from square roots, which unlike
@@ -169,6 +168,10 @@ absl::Status ValidateOptions(const CodecRequirements& requirements) {
 }
 
 }  // namespace
+
+uint32_t GetMinSizedK(uint32_t min_k, uint32_t max_k) {
+  return std::max(min_k, std::min(kTailRuleMinK, max_k / 10));
+}
 
 absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
                                   const CodecRequirements& requirements) {

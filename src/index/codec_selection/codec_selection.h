@@ -14,6 +14,9 @@ namespace flashvec {
 // Every step adds precision to ChooseCodec's choice, and this one selects the raw encoding.
 inline constexpr uint32_t kMaxPrecisionStep = 4;
 
+// Behind this many excluded rows for each result, even kMaxBitsPerDimension bits are too few.
+inline constexpr double kMaxExclusionMissFactor = 500;
+
 // For each vector of up to kBudgetDimension components, and proportionally more above: the drive
 // space of a version with all of its replicas.
 inline constexpr double kFlashBudgetBytes = 1'150;
@@ -31,6 +34,9 @@ struct CodecRequirements {
   // repeated with the next step.
   uint32_t precision_step = 0;
 };
+
+// With a precise tier, the codes are sized for this k and the larger ones, which read the most.
+uint32_t GetMinSizedK(uint32_t min_k, uint32_t max_k);
 
 // Like TrainCodec, but replaces `options.bits_per_dimension` by the precision that is expected to
 // reach the recall target over the range of k with the fewest bytes read. `queries` are canonical;

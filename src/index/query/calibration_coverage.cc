@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "index/query/displacement.h"
+#include "index/query/list_tier.h"
 #include "index/recall_promise.h"
 
 namespace flashvec {
@@ -31,13 +32,24 @@ size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
     if (point.excluded_count() > size_t{model.calibrated_page_count()} * knot->k()) break;
     count = std::max(count, point.excluded_count() * std::min<size_t>(k, knot->k()) / knot->k());
   }
+  while (knot != model.knots().begin() && knot->precise_points().empty()) --knot;
+  for (const pb::PrecisePoint& point : knot->precise_points()) {
+    if (point.removed_count() > size_t{model.calibrated_page_count()} * knot->k()) break;
+    count = std::max(count, point.removed_count() * std::min<size_t>(k, knot->k()) / knot->k());
+  }
   return count;
 }
 
 }  // namespace
 
-Checks FindChecksOfPlan(const ListPlanner& planner, const QuerySpec& query) {
-  if (planner.IsUnsampled() || planner.demand().uses_precise_lists) return Checks::kListsAndCodes;
+Checks FindChecksOfPlan(const RoutingData& routing, const ListPlanner& planner,
+                        const QuerySpec& query) {
+  const pb::ProbeModel& model = routing.probe_model->proto();
+  const bool is_calibrated =
+      planner.demand().uses_precise_lists
+          ? model.has_tier_limits() && query.filter == nullptr
+          : query.filter == nullptr || AreFilteredCodesCalibrated(model, query.k);
+  if (planner.IsUnsampled() || !is_calibrated) return Checks::kListsAndCodes;
   if (query.filter == nullptr) return planner.doubles_lists() ? Checks::kLists : Checks::kNone;
   const FilteredRanking& ranking = planner.filtered_ranking();
   if (ranking.MayLeaveOnlyDistantRows() ||
@@ -56,7 +68,6 @@ bool MayHideDisplacement(const ListPlanner& planner, const QuerySpec& query) {
 
 double EstimateDepthRatio(const ScannedQuery& scanned) {
   const auto& [routing, query, planner, scans, answer, sample] = scanned;
-  const pb::RecallPromise& promise = *routing.promise;
   // A written row takes the place of a hidden one.
   const size_t removed_count =
       answer.excluded_count - std::min(answer.excluded_count, answer.written_count);
@@ -65,12 +76,10 @@ double EstimateDepthRatio(const ScannedQuery& scanned) {
                            : EstimateDepth({answer.ids.size(), removed_count},
                                            {sample.ids.size() - answer.ids.size(),
                                             sample.excluded_count - answer.excluded_count});
-  // Below the range of k, a request is valid only if the gate has measured its exclusions.
-  const size_t calibrated_count =
-      query.k < promise.min_k()
-          ? std::min<size_t>(query.exclude_ids.size(), promise.max_excluded_ids())
-          : promise.max_excluded_ids();
-  const double ratio = depth / static_cast<double>(query.k + std::max<size_t>(calibrated_count, 1));
+  const ListTier tier =
+      planner.demand().uses_precise_lists ? ListTier::kPrecise : ListTier::kCompact;
+  const double ratio =
+      depth / static_cast<double>(query.k + GetCalibratedRemovedCount(routing, query, tier));
   // A filter does not get the lists of the calibrated exclusions.
   return query.filter == nullptr ? ratio : std::max(ratio, EstimateRelativeDepth(scans, answer));
 }

@@ -11,7 +11,8 @@ namespace flashvec {
 enum class Checks { kNone, kLists, kListsAndCodes };
 
 // The checks that follow from the chosen lists of `planner`, before any read.
-Checks FindChecksOfPlan(const ListPlanner& planner, const QuerySpec& query);
+Checks FindChecksOfPlan(const RoutingData& routing, const ListPlanner& planner,
+                        const QuerySpec& query);
 
 // Whether the query reads value lists, which lack the rows that its filter removes, and so few of
 // those would lower its recall that only the distances of its results can show them.

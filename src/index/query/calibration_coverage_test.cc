@@ -17,7 +17,8 @@ TEST(CalibrationCoverageTest, AFewDeniedResultsDisplaceASmallKUnlessManyRowsAreD
   promise.set_target(0.9);
   promise.set_min_k(1000);
   promise.set_max_excluded_ids(10'000);
-  const RoutingData routing = {.promise = &promise};
+  const ProbeModel model = ProbeModel::CreateFixed(/*group_count=*/1, /*list_count=*/1);
+  const RoutingData routing = {.probe_model = &model, .promise = &promise};
   const ListPlanner planner;
   // `denied_count` ids precede the last result, and `denied_share` of the later rows are denied.
   const auto estimate_ratio = [&](size_t k, size_t denied_count, double denied_share) {

@@ -19,9 +19,11 @@ constexpr size_t kAffordableListCount = 1024;
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
 
-// Precise lists are ranked by whole partitions: this many times those of the query's last lists,
-// and of those that its next lists would fill.
+// Precise lists are ranked by whole partitions: this many times those of the query's nearest groups
+// and last lists, and of those that its next lists would fill.
 constexpr size_t kPrecisePartitionFactor = 4;
+// The centroids of a partition have about the size of three lists.
+constexpr size_t kMaxPreciseListsPerPartition = 8;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ void ListPlanner::Replan(const ListDemand& demand) {
   }
   if (demand.uses_precise_lists) {
     absl::flat_hash_set<uint32_t> partitions;
+    for (const ScoredGroup& group : nearest_groups_) partitions.insert(group.id.partition);
     for (const ScoredList& list : lists_) partitions.insert(list.id.partition);
     precise_partition_count_ = std::max(precise_partition_count_, partitions.size());
   }
@@ -105,9 +108,16 @@ RankingOptions ListPlanner::GetPreciseOptions() const {
   const size_t row_count = demand_.min_list_count * routing_->precise_codec->list_capacity();
   const size_t filled_count =
       1 + row_count * routing_->router->partition_count() / routing_->vector_count;
-  return {.group_count = kPrecisePartitionFactor * std::max(precise_partition_count_, filled_count),
+  return {.group_count =
+              std::max(kPrecisePartitionFactor * std::max(precise_partition_count_, filled_count),
+                       demand_.min_list_count / kMaxPreciseListsPerPartition),
           .candidate_limit = demand_.min_list_count,
           .value_group = routing_->precise_group};
+}
+
+size_t ListPlanner::ScalePreciseListCount(size_t typical_count) const {
+  const size_t factor = sample_coverage_ == SampleCoverage::kDense ? 1 : kOutlierListFactor;
+  return std::min(factor * ScaleGroupCount(typical_count, difficulty_), kMaxRankedListCount);
 }
 
 void ListPlanner::AddScores() {

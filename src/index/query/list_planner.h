@@ -61,6 +61,8 @@ class ListPlanner {
   // Whether the query has no filter, and the model cannot predict its list count. That count is
   // then a power of 2, which further plans should double.
   bool doubles_lists() const { return doubles_lists_; }
+  // This query's count for a result of ProbeModel::CountPreciseLists.
+  size_t ScalePreciseListCount(size_t typical_count) const;
   // Whether the lists are those of filtered_ranking().
   bool UsesFilteredRanking() const {
     return query_->filter != nullptr && !demand_.uses_precise_lists;

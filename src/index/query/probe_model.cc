@@ -88,6 +88,34 @@ double InterpolateProbeK(const pb::ProbeKnot& knot, double excluded_count) {
   return lower_probe_k + slope * (excluded_count - lower_count);
 }
 
+// The count is a power of the depth between two points, and proportional to it beyond the last.
+double InterpolateLogPreciseCount(const pb::ProbeKnot& knot, double removed_count) {
+  const auto& points = knot.precise_points();
+  const auto get_log_depth = [&](double count) { return PortableLog2(knot.k() + count); };
+  const auto upper = std::ranges::upper_bound(points.begin() + 1, points.end(), removed_count,
+                                              std::less<>(), &pb::PrecisePoint::removed_count);
+  const pb::PrecisePoint& lower = *std::prev(upper);
+  const double lower_log_depth = get_log_depth(lower.removed_count());
+  const double slope =
+      upper == points.end()
+          ? 1
+          : PortableLog2(static_cast<double>(upper->list_count()) / lower.list_count()) /
+                (get_log_depth(upper->removed_count()) - lower_log_depth);
+  return PortableLog2(lower.list_count()) +
+         slope * (get_log_depth(removed_count) - lower_log_depth);
+}
+
+bool HasAscendingPrecisePoints(const pb::ProbeKnot& knot) {
+  int64_t removed_count = -1;
+  uint32_t list_count = 1;
+  for (const pb::PrecisePoint& point : knot.precise_points()) {
+    if (point.removed_count() <= removed_count || point.list_count() < list_count) return false;
+    removed_count = point.removed_count();
+    list_count = point.list_count();
+  }
+  return true;
+}
+
 bool HasAscendingExclusions(const pb::ProbeKnot& knot) {
   uint32_t excluded_count = 0;
   uint32_t probe_k = knot.k();
@@ -215,7 +243,8 @@ absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
     if (knot.k() <= previous_k || knot.group_count() == 0 || knot.max_list_count() == 0 ||
         knot.feature_list_count() == 0 ||
         !std::ranges::all_of(knot.regressions(), is_valid_regression) ||
-        !HasAscendingExclusions(knot) || (knot.has_link() && !IsValidLink(knot.link()))) {
+        !HasAscendingExclusions(knot) || !HasAscendingPrecisePoints(knot) ||
+        (knot.has_link() && !IsValidLink(knot.link()))) {
       return absl::InvalidArgumentError(
           absl::StrCat("the probe model has a malformed knot at k=", knot.k()));
     }
@@ -290,16 +319,34 @@ SampleCoverage ProbeModel::GetSampleCoverage(float anchor_distance,
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {
   if (excluded_count == 0) return k;
   const auto count = static_cast<double>(excluded_count);
-  if (proto_.knots(0).exclusions().empty()) {
+  if (proto_.knots(0).exclusions().empty() && !proto_.has_tier_limits()) {
     return k + static_cast<size_t>(kProbeKPerExcludedId * count);
   }
   return KnotInterpolator(proto_, k).InterpolateCount(
       [count](const pb::ProbeKnot& knot) { return PortableLog2(InterpolateProbeK(knot, count)); });
 }
 
+size_t ProbeModel::CountPreciseLists(size_t k, size_t removed_count) const {
+  double log_count = 0;
+  double lower_k = 0;
+  for (const pb::ProbeKnot& knot : proto_.knots()) {
+    if (knot.precise_points().empty() || lower_k >= static_cast<double>(k)) continue;
+    const double weight = lower_k == 0 || knot.k() <= k
+                              ? 1
+                              : PortableLog2(k / lower_k) / PortableLog2(knot.k() / lower_k);
+    log_count += weight * (InterpolateLogPreciseCount(knot, removed_count) - log_count);
+    lower_k = knot.k();
+  }
+  return RoundListCount(log_count + PortableLog2(std::max(1.0, k / std::max(lower_k, 1.0))));
+}
+
 size_t ProbeModel::GetMinResultCount(size_t k) const {
-  const auto& points = proto_.knots(0).exclusions();
-  return points.empty() ? 0 : GetMinResultCount(k, points.rbegin()->excluded_count());
+  uint32_t max_count = 0;
+  for (const pb::ProbeKnot& knot : proto_.knots()) {
+    if (knot.exclusions().empty()) continue;
+    max_count = std::max(max_count, knot.exclusions().rbegin()->excluded_count());
+  }
+  return max_count == 0 ? 0 : GetMinResultCount(k, max_count);
 }
 
 double ProbeModel::GetSkipScale(size_t k) const {

@@ -55,6 +55,10 @@ class ProbeModel {
   // The k whose groups and lists keep the promise for `k` results after `excluded_count` ids.
   size_t GetProbeK(size_t k, size_t excluded_count) const;
 
+  // The precise lists of a query of typical difficulty whose `k` results follow `removed_count`
+  // removed rows. Only for a model with `tier_limits`.
+  size_t CountPreciseLists(size_t k, size_t removed_count) const;
+
   // The fewest results that the scan must select. The lists of a large probe k hold many imprecise
   // copies, and a cutoff near the last result would keep only the underestimated ones.
   size_t GetMinResultCount(size_t k) const;

@@ -8,6 +8,7 @@
 #include <absl/log/check.h>
 
 #include "index/query/displacement.h"
+#include "index/query/list_tier.h"
 
 namespace flashvec {
 namespace {
@@ -32,8 +33,6 @@ constexpr double kMaxListGrowth = 8;
 // the first, and reads no further lists for less than the second.
 constexpr double kMaxCodeMissShare = 0.6;
 constexpr double kMinUnreadMissShare = 0.15;
-// The misses of the codes grow with the depth, and exceed their share at about this ratio.
-constexpr double kMaxCodeDepthRatio = 6;
 // The first precise lists hold this many times the rows up to the last result. They are small and
 // have no copies, so the estimate also needs more of them than GetMinSampleSize.
 constexpr size_t kPreciseRowsPerResult = 8;
@@ -117,8 +116,15 @@ void QueryPlan::Advance() {
 
 void QueryPlan::ContinuePlan() {
   if (planner_.is_ranking()) return EnterStep(Step::kScoreGroups, planner_.tasks());
+  if (state_.has_fixed_lists ? query_.fixed_precise_count > 0 && CanUsePreciseLists()
+                             : NeedsPreciseLists(/*depth_ratio=*/0)) {
+    ListDemand demand = planner_.demand();
+    SwitchToPreciseLists(demand);
+    planner_.Replan(demand);
+    return EnterStep(Step::kScoreGroups, planner_.tasks());
+  }
   if (!state_.has_fixed_lists && !planner_.lists().empty()) {
-    state_.checks = std::max(state_.checks, FindChecksOfPlan(planner_, query_));
+    state_.checks = std::max(state_.checks, FindChecksOfPlan(routing_, planner_, query_));
     state_.measures_scans |= scans_.tasks().empty() && (state_.checks == Checks::kListsAndCodes ||
                                                         MayHideDisplacement(planner_, query_));
   }
@@ -239,8 +245,9 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
        state_.result_count < kMaxScanResultCount);
   bool lacks_measurements = state_.checks == Checks::kListsAndCodes && !state_.measures_scans &&
                             (routing_.has_distance_errors || query_.filter == nullptr);
-  if (depth_ratio > kMaxCodeDepthRatio && CanUsePreciseLists() && !state_.measures_scans) {
+  if (NeedsPreciseLists(depth_ratio) && (!state_.measures_scans || CountPreciseLists() > 0)) {
     SwitchToPreciseLists(demand);
+    lacks_measurements = true;
   } else if (is_short || lacks_results || has_new_probe_k) {
     if (lacks_measurements) GrowLists(kMinListGrowth, demand);
     if (!lacks_results && !has_new_probe_k) {
@@ -285,9 +292,10 @@ bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
   state_.planned_removed_count =
       std::min({predicted_count, std::max(2 * count, eligibility_.exclude_ids().size()),
                 eligibility_.GetMaxRemovedCount()});
-  if (demand.uses_precise_lists ||
-      (state_.checks == Checks::kListsAndCodes && answer_.ids.size() == query_.k)) {
-    return false;
+  if (state_.checks == Checks::kListsAndCodes && answer_.ids.size() == query_.k) return false;
+  if (demand.uses_precise_lists) {
+    const size_t list_count = std::max(demand.min_list_count, CountPreciseLists());
+    return std::exchange(demand.min_list_count, list_count) < list_count;
   }
   demand.row_count = state_.base_k + state_.planned_removed_count;
   const size_t probe_k =
@@ -312,7 +320,8 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
     // No sample covers all filters, so a clear shortfall overrules calibration.
     inputs.standard_error_count = 2;
     max_rate *= planner_.filtered_ranking().GetToleratedMissRatio(query_.k);
-  } else if (state_.scan_step_count == 1 && FindChecksOfPlan(planner_, query_) == Checks::kNone) {
+  } else if (state_.scan_step_count == 1 &&
+             FindChecksOfPlan(routing_, planner_, query_) == Checks::kNone) {
     // FindChecksOfScans has many false positives, and calibration has chosen these lists.
     inputs.standard_error_count = 1;
   }
@@ -358,12 +367,33 @@ void QueryPlan::GrowLists(double factor, ListDemand& demand) const {
   demand.min_list_count = std::max(demand.min_list_count, GetMinSampleSize(*routing_.promise));
 }
 
+bool QueryPlan::NeedsPreciseLists(double depth_ratio) const {
+  return CanUsePreciseLists() &&
+         ChooseListTier(routing_, query_, depth_ratio) == ListTier::kPrecise;
+}
+
+size_t QueryPlan::CountPreciseLists() const {
+  const ProbeModel& model = *routing_.probe_model;
+  if (!model.proto().has_tier_limits()) return 0;
+  return planner_.ScalePreciseListCount(
+      query_.fixed_precise_count > 0
+          ? query_.fixed_precise_count
+          : model.CountPreciseLists(state_.base_k, state_.planned_removed_count));
+}
+
 void QueryPlan::SwitchToPreciseLists(ListDemand& demand) {
-  GrowLists(kMinListGrowth, demand);
-  const size_t row_count = kPreciseRowsPerResult * (query_.k + state_.planned_removed_count);
-  demand.min_list_count =
-      std::max({demand.min_list_count, row_count / routing_.precise_codec->list_capacity(),
-                kMinPreciseSampleFactor * GetMinSampleSize(*routing_.promise)});
+  size_t list_count = CountPreciseLists();
+  if (list_count == 0 || query_.filter != nullptr || planner_.IsUnsampled()) {
+    GrowLists(kMinListGrowth, demand);
+    const size_t row_count = kPreciseRowsPerResult * (query_.k + state_.planned_removed_count);
+    list_count = std::max({list_count, demand.min_list_count,
+                           row_count / routing_.precise_codec->list_capacity(),
+                           kMinPreciseSampleFactor * GetMinSampleSize(*routing_.promise)});
+  }
+  demand.min_list_count = list_count;
+  // The next plan and its scans determine the checks of this tier.
+  state_.checks = Checks::kNone;
+  routing_.has_distance_errors = routing_.precise_codec->encoding() != kRawEncoding;
   demand.uses_precise_lists = true;
   scans_.Clear();
   routing_.distance_origin = routing_.precise_codec->GetDistanceOrigin();

@@ -126,6 +126,9 @@ class QueryPlan {
   bool CanUsePreciseLists() const {
     return routing_.precise_codec != nullptr && !planner_.demand().uses_precise_lists;
   }
+  bool NeedsPreciseLists(double depth_ratio) const;
+  // The calibrated count for the planned removed ids, or 0 without a precise tier.
+  size_t CountPreciseLists() const;
   void SwitchToPreciseLists(ListDemand& demand);
   void FinishAnswer();
 

@@ -37,6 +37,8 @@ struct QuerySpec {
   std::optional<uint64_t> own_id;
   // For calibration. Reads exactly the lists of this k, so the answer may hold fewer than k ids.
   std::optional<size_t> fixed_probe_k;
+  // For calibration, with `fixed_probe_k`. If positive, replaces the PrecisePoint.list_count.
+  size_t fixed_precise_count = 0;
   // False only for calibration, which knows that its `exclude_ids` are not successive pages.
   bool may_exclude_pages = true;
 
