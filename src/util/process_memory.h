@@ -11,4 +11,10 @@ uint64_t GetResidentBytes();
 // arena while it walks the free lists, so call it only from time to time.
 uint64_t GetHeapAllocatedBytes();
 
+// Backs the calling thread's current 64 MiB of heap with huge pages, where the system allows them.
+// That costs up to 2 MiB of resident memory. The first call also lets every later heap of the
+// process keep up to 64 MiB of freed memory. A query touches hundreds of pages that its lists have
+// evicted from the TLB; see journal/query-cpu.md.
+void UseHugePagesForThreadHeap();
+
 }  // namespace flashvec

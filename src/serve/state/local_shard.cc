@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <iterator>
 
+#include "util/process_memory.h"
+
 namespace flashvec {
 
 void LocalPartition::AppendGroup(std::optional<GroupBlock> block) {
+  if (group_blocks.empty()) UseHugePagesForThreadHeap();
   if (block) {
     const bool continues_run = !group_blocks.empty() && group_blocks.back().has_value();
     if (!continues_run) {

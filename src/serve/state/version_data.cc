@@ -6,12 +6,14 @@
 #include "storage/objects/sampled_rows.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
+#include "util/process_memory.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 
 absl::StatusOr<std::shared_ptr<const VersionData>> VersionData::Load(
     ObjectStore& store, const pb::ObjectRef& manifest_ref) {
+  UseHugePagesForThreadHeap();
   ASSIGN_OR_RETURN(pb::VersionManifest manifest, ReadManifest(store, manifest_ref));
   ASSIGN_OR_RETURN(Codec codec, Codec::FromProto(manifest.codec()));
   ASSIGN_OR_RETURN(ProbeModel probe_model, ProbeModel::FromProto(manifest.probe_model()));
