@@ -12,6 +12,7 @@
 
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
+#include "index/scan/id_table.h"
 #include "index/scan/weighted_averager.h"
 #include "util/grow_to.h"
 #include "util/prefetch.h"
@@ -92,7 +93,8 @@ void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const c
 
 void EntrySelector::Select(size_t limit, ShardResult& result) {
   CopyAverager& averager = AverageNearestEntries(limit);
-  SelectNearest({averager.ids(), averager.ComputeMeans()}, limit, result);
+  const std::span<const float> means = averager.ComputeMeans();
+  SelectNearest({averager.ids(), means}, limit, result);
 }
 
 CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
@@ -113,7 +115,7 @@ CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
                     : kMaxDistance;
     AddEntries(min_distance, threshold, averager);
     max_selected_distance_ = threshold;
-    const auto id_count = static_cast<double>(averager.ids().size());
+    const auto id_count = static_cast<double>(averager.id_count());
     if (id_count >= target_id_count) break;
     entry_count *= 1.05 * target_id_count / id_count;
   }
@@ -122,7 +124,9 @@ CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
 
 void EntrySelector::SelectByWeightedMeans(size_t limit, ErrorEstimator estimate_error,
                                           ShardResult& result) {
-  const std::span<const uint64_t> ids = AverageNearestEntries(limit).ids();
+  CopyAverager& nearest_entries = AverageNearestEntries(limit);
+  nearest_entries.ComputeMeans();
+  const std::span<const uint64_t> ids = nearest_entries.ids();
   WeightedAverager averager(ids.size());
   // Few entries have one of `ids`, and testing a bit costs far less than a failed lookup.
   std::vector<bool> has_hash(std::bit_ceil(kHashBitsPerId * (ids.size() + 1)));
