@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
-#include "index/encoding/list_layout.h"
-#include "index/scan/id_table.h"
+#include "index/encoding/packed_ids.h"
 #include "util/grow_to.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -19,15 +17,8 @@ namespace flashvec::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
-template <typename Id>
-using Bucket = CopyAverager::Bucket<Id>;
-template <typename Id>
-using Table = CopyAverager::Table<Id>;
+using Buffers = CopyAverager::Buffers;
 
-constexpr size_t kBucketSize = CopyAverager::kBucketSize;
-// At these loads, 0.4% and 15% of the buckets overflow.
-constexpr size_t kExpectedIdsPerBucket = 3;
-constexpr size_t kMaxIdsPerBucket = 6;
 constexpr size_t kChunkSize = 512;
 
 template <typename Id>
@@ -110,85 +101,34 @@ HWY_INLINE size_t SelectEntries(std::span<const float> distances, const char* pa
   return count;
 }
 
-// Returns a bit for each of the kBucketSize `values` that equals `value`.
-template <typename T>
-HWY_INLINE uint64_t FindEqualValues(const T* values, T value) {
-  const hn::CappedTag<T, kBucketSize> tag;
-  uint64_t bits = 0;
-  HWY_UNROLL(4)
-  for (size_t i = 0; i < kBucketSize; i += hn::Lanes(tag)) {
-    bits |= hn::BitsFromMask(tag, hn::Eq(hn::LoadU(tag, values + i), hn::Set(tag, value))) << i;
-  }
-  return bits;
-}
-
-// Returns whether `id` is new. `buckets` have an empty slot.
 template <typename Id>
-HWY_INLINE bool AddCopies(std::span<Bucket<Id>> buckets, Id id, uint32_t count, double sum) {
-  Bucket<Id>* bucket = &buckets[(id * kIdHashFactor >> 32) * buckets.size() >> 32];
-  uint64_t slots = 0;
-  while (HWY_UNLIKELY(
-      (slots = FindEqualValues(bucket->ids, id) | FindEqualValues(bucket->counts, 0U)) == 0)) {
-    bucket = bucket == &buckets.back() ? buckets.data() : bucket + 1;
-  }
-  const size_t slot = hwy::Num0BitsBelowLS1Bit_Nonzero64(slots);
-  const uint32_t old_count = bucket->counts[slot];
-  bucket->ids[slot] = id;
-  bucket->counts[slot] = old_count + count;
-  bucket->sums[slot] += sum;
-  return old_count == 0;
-}
-
-template <typename Id>
-HWY_NOINLINE void ResizeTable(size_t expected_id_count, Table<Id>& table) {
-  const std::vector old_buckets(table.buckets.data(), table.buckets.data() + table.bucket_count);
-  table.bucket_count = expected_id_count / kExpectedIdsPerBucket + 1;
-  GrowTo(table.bucket_count, table.buckets);
-  const std::span buckets(table.buckets.data(), table.bucket_count);
-  std::memset(buckets.data(), 0, buckets.size_bytes());
-  for (const Bucket<Id>& bucket : old_buckets) {
-    for (size_t i = 0; i < kBucketSize && bucket.counts[i] > 0; ++i) {
-      AddCopies(buckets, bucket.ids[i], bucket.counts[i], bucket.sums[i]);
-    }
-  }
-}
-
-template <typename Id>
-void AddEntriesKernel(std::span<const float> distances, const char* packed_ids, size_t id_bits,
-                      float min_distance, float max_distance, size_t expected_id_count,
-                      Table<Id>& table) {
+HWY_FLATTEN void AddEntriesKernel(std::span<const float> distances, const char* packed_ids,
+                                  size_t id_bits, float min_distance, float max_distance,
+                                  Buffers& buffers) {
   Id ids[kChunkSize];
   hwy::MakeFloat<Id> values[kChunkSize];
+  const auto add_distance = [totals = reinterpret_cast<char*>(buffers.totals.data()), &values](
+                                size_t i, size_t index) {
+    using Pair = double __attribute__((vector_size(2 * sizeof(double))));
+    char* pair = totals + index * sizeof(Pair);
+    StoreUnaligned(LoadUnaligned<Pair>(pair) + Pair{values[i], 1}, pair);
+  };
   for (size_t first = 0; first < distances.size(); first += kChunkSize) {
     const size_t count = SelectEntries(
         distances.subspan(first, std::min(kChunkSize, distances.size() - first)),
         packed_ids + first / 8 * id_bits, id_bits, min_distance, max_distance, ids, values);
-    if (table.id_count + count > kMaxIdsPerBucket * table.bucket_count) {
-      ResizeTable(std::max(expected_id_count, table.id_count + count), table);
-    }
-    const std::span buckets(table.buckets.data(), table.bucket_count);
-    size_t new_count = 0;
-    for (size_t i = 0; i < count; ++i) new_count += AddCopies(buckets, ids[i], 1, values[i]);
-    table.id_count += new_count;
+    buffers.id_table.Insert(std::span(ids, count), add_distance);
   }
 }
 
-// May overwrite kBucketSize elements after the last id and the last mean.
-template <typename Id>
-void ComputeMeansKernel(const Table<Id>& table, uint64_t* ids, float* means) {
-  const hn::CappedTag<double, kBucketSize> tag;
+void ComputeMeansKernel(const double* totals, size_t id_count, float* means) {
+  const hn::CappedTag<double, kMaxLaneCount> tag;
   const hn::Rebind<float, decltype(tag)> float_tag;
-  const hn::Rebind<uint32_t, decltype(tag)> count_tag;
-  for (const Bucket<Id>& bucket : std::span(table.buckets.data(), table.bucket_count)) {
-    for (size_t i = 0; i < kBucketSize; i += hn::Lanes(tag)) {
-      const auto counts = hn::PromoteTo(tag, hn::LoadU(count_tag, bucket.counts + i));
-      const auto quotients = hn::Div(hn::LoadU(tag, bucket.sums + i), counts);
-      hn::StoreU(hn::DemoteTo(float_tag, quotients), float_tag, means + i);
-    }
-    for (size_t i = 0; i < kBucketSize; ++i) ids[i] = bucket.ids[i];
-    const size_t id_count = kBucketSize - hwy::PopCount(FindEqualValues(bucket.counts, 0U));
-    ids += id_count;
-    means += id_count;
+  for (size_t i = 0; i < id_count; i += hn::Lanes(tag)) {
+    hn::Vec<decltype(tag)> sums;
+    hn::Vec<decltype(tag)> counts;
+    hn::LoadInterleaved2(tag, totals + 2 * i, sums, counts);
+    hn::StoreU(hn::DemoteTo(float_tag, hn::Div(sums, counts)), float_tag, means + i);
   }
 }
 
@@ -198,31 +138,31 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace flashvec {
+namespace {
+
+HWY_EXPORT_T(AddNarrowEntries, AddEntriesKernel<uint32_t>);
+HWY_EXPORT_T(AddWideEntries, AddEntriesKernel<uint64_t>);
+HWY_EXPORT(ComputeMeansKernel);
+
+}  // namespace
 
 void CopyAverager::Reset(size_t expected_id_count) {
-  expected_id_count_ = expected_id_count;
-  narrow_table_.bucket_count = narrow_table_.id_count = 0;
-  wide_table_.bucket_count = wide_table_.id_count = 0;
+  std::fill_n(buffers_.totals.begin(), 2 * ids().size(), 0);
+  buffers_.id_table.Reset(expected_id_count);
 }
 
 void CopyAverager::AddEntries(std::span<const float> distances, const char* packed_ids,
                               size_t id_bits, float min_distance, float max_distance) {
-  const auto add_entries = [&]<typename Id>(Table<Id>& table) {
-    HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(AddEntriesKernel<Id>)
-    (distances, packed_ids, id_bits, min_distance, max_distance, expected_id_count_, table);
-  };
-  id_bits <= 32 ? add_entries(narrow_table_) : add_entries(wide_table_);
+  GrowTo(2 * (ids().size() + distances.size() + kMaxLaneCount), buffers_.totals);
+  const auto add_entries = id_bits <= 32 ? HWY_DYNAMIC_POINTER_T(AddNarrowEntries)
+                                         : HWY_DYNAMIC_POINTER_T(AddWideEntries);
+  add_entries(distances, packed_ids, id_bits, min_distance, max_distance, buffers_);
 }
 
 std::span<const float> CopyAverager::ComputeMeans() {
-  mean_count_ = id_count();
-  GrowTo(mean_count_ + kBucketSize, ids_);
-  GrowTo(mean_count_ + kBucketSize, means_);
-  const auto compute_means = [this]<typename Id>(const Table<Id>& table) {
-    HWY_EXPORT_AND_DYNAMIC_DISPATCH_T(ComputeMeansKernel<Id>)(table, ids_.data(), means_.data());
-  };
-  wide_table_.id_count == 0 ? compute_means(narrow_table_) : compute_means(wide_table_);
-  return {means_.data(), mean_count_};
+  GrowTo(ids().size() + kMaxLaneCount, means_);
+  HWY_DYNAMIC_DISPATCH(ComputeMeansKernel)(buffers_.totals.data(), ids().size(), means_.data());
+  return {means_.data(), ids().size()};
 }
 
 }  // namespace flashvec

@@ -20,8 +20,9 @@ class IdTable {
   void Reset(size_t expected_size);
 
   // Calls visit(i, the index of ids[i] in ids()) after inserting each element.
-  template <typename Visit>
-  void Insert(std::span<const uint64_t> ids, Visit visit) {
+  template <typename Ids, typename Visit>
+  void Insert(const Ids& id_array, Visit visit) {
+    const std::span ids(id_array);
     Reserve(size_ + ids.size());
     wide_slots_.empty() ? InsertReserved(narrow_slots_, ids, visit)
                         : InsertReserved(wide_slots_, ids, visit);
@@ -34,8 +35,8 @@ class IdTable {
   void Reserve(size_t max_size);
 
   // `ids` may be a prefix of `ids_` if `size_` is 0.
-  template <typename Slot, typename Visit>
-  void InsertReserved(std::vector<Slot>& slot_vector, std::span<const uint64_t> ids, Visit visit) {
+  template <typename Slot, typename Id, typename Visit>
+  void InsertReserved(std::vector<Slot>& slot_vector, std::span<Id> ids, Visit visit) {
     // Local copies, because the stores below could alias the members.
     Slot* slots = slot_vector.data();
     uint64_t* stored_ids = ids_.data();
