@@ -11,6 +11,7 @@
 
 #include "index/routing/cell_geometry.h"
 #include "util/byte_io.h"
+#include "util/radix_sort.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -80,7 +81,7 @@ void ScoreGroups(Metric metric, std::span<const float> query,
   for (const GroupBlock* group : blocks) {
     state.groups.emplace_back(group->first_list().Pack(), group);
   }
-  std::ranges::sort(state.groups, {}, [](const auto& group) { return group.first; });
+  RadixSort(std::span(state.groups), [](const auto& group) { return group.first; });
   state.centroids.clear();
   state.spread_factors.clear();
   for (const auto& [first_list, group] : state.groups) {

@@ -12,10 +12,10 @@
 
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
-#include "index/scan/id_table.h"
 #include "index/scan/weighted_averager.h"
 #include "util/grow_to.h"
 #include "util/prefetch.h"
+#include "util/radix_sort.h"
 
 namespace flashvec {
 namespace {
@@ -93,13 +93,12 @@ void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const c
 
 void EntrySelector::Select(size_t limit, ShardResult& result) {
   CopyAverager& averager = AverageNearestEntries(limit);
-  const std::span<const float> means = averager.ComputeMeans();
-  SelectNearest({averager.ids(), means}, limit, result);
+  SelectNearest({averager.ids(), averager.ComputeMeans()}, limit, result);
 }
 
 CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
   // Floating-point sums then do not depend on the order in which reads completed.
-  std::ranges::sort(lists_, {}, &StoredList::packed_list_id);
+  RadixSort(std::span(lists_), &StoredList::packed_list_id);
   // The threshold must lie beyond the limit-th id by more than the estimates' errors. Otherwise the
   // means near the cutoff would include only the copies that are underestimated.
   const double target_id_count = static_cast<double>(limit) * 1.3 + 100;
@@ -115,7 +114,7 @@ CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
                     : kMaxDistance;
     AddEntries(min_distance, threshold, averager);
     max_selected_distance_ = threshold;
-    const auto id_count = static_cast<double>(averager.id_count());
+    const auto id_count = static_cast<double>(averager.ids().size());
     if (id_count >= target_id_count) break;
     entry_count *= 1.05 * target_id_count / id_count;
   }
@@ -124,9 +123,7 @@ CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
 
 void EntrySelector::SelectByWeightedMeans(size_t limit, ErrorEstimator estimate_error,
                                           ShardResult& result) {
-  CopyAverager& nearest_entries = AverageNearestEntries(limit);
-  nearest_entries.ComputeMeans();
-  const std::span<const uint64_t> ids = nearest_entries.ids();
+  const std::span<const uint64_t> ids = AverageNearestEntries(limit).ids();
   WeightedAverager averager(ids.size());
   // Few entries have one of `ids`, and testing a bit costs far less than a failed lookup.
   std::vector<bool> has_hash(std::bit_ceil(kHashBitsPerId * (ids.size() + 1)));
@@ -185,7 +182,7 @@ size_t EntrySelector::CountEntries(float max_distance) const {
 }
 
 std::vector<float> EntrySelector::ComputeSortedMeans(float max_distance) {
-  std::ranges::sort(lists_, {}, &StoredList::packed_list_id);
+  RadixSort(std::span(lists_), &StoredList::packed_list_id);
   thread_local CopyAverager averager;
   averager.Reset(CountEntries(max_distance));
   AddEntries(-kInfinity, max_distance, averager);
