@@ -129,7 +129,13 @@ def write_json_lines(path, rows):
     ("values", "message"),
     [
         ([1, "a"], "'tag' has both integer and string values"),
-        ([1, 2.5], "row 1: attribute 'tag': 2.5"),
+        ([2**60, 2.5], f"'tag' has both float values and the integer {2**60}"),
+        ([1, 2**63], f"row 1: attribute 'tag': the value is {2**63}"),
+        ([1, [1]], "'tag' has both integer list and integer values"),
+        ([[1], [1, "a"]], "row 1: attribute 'tag': element 1 of the list has type string"),
+        ([[1], [None]], "row 1: attribute 'tag': element 0 of the list has type null"),
+        ([[1], [1] * 257], "row 1: attribute 'tag': the list has 257 elements"),
+        ([[], None], "'tag' is null or an empty list in every row"),
         (["a", "b" * 255], "row 1: attribute 'tag': the string has 255 bytes"),
         ([None, None], "'tag' is null or missing in every row"),
     ],
@@ -173,15 +179,18 @@ def test_exports_give_the_same_attributes(cluster, tmp_path, layout):
     assert search_ids(tier=-1, is_new=True, price={"$ne": 0}) == list(range(6, 60, 12))
 
 
-def test_too_wide_attributes_fail_the_build(cluster, tmp_path):
-    values = np.arange(100_001) << 45
+def test_attributes_of_64_bits_are_exact(cluster, tmp_path):
+    values = np.random.default_rng(0).normal(size=100_001)
     columns = dict.fromkeys("abcde", values)
     vectors = pa.FixedSizeListArray.from_arrays(np.arange(len(values), dtype=np.float32), 1)
     pq.write_table(pa.table({"vector": vectors, **columns}), tmp_path / "rows.parquet")
-    assert "320 bits for each row; the limit is 256" in cluster.run_failing(
-        "build", "invalid", input=tmp_path, metric="l2", attribute_columns=",".join(columns),
-        k_range="10:10", max_excluded_ids=0, row_index_ids=True,
+    cluster.build(
+        "wide", tmp_path, attribute_columns=",".join(columns), k_range="10:10", max_excluded_ids=0,
+        row_index_ids=True,
     )  # fmt: skip
+    conditions = {"a": values[7], "e": {"$gt": np.nextafter(values[7], -np.inf)}}
+    result = cluster.connect().search("wide", [0], 10, filter=conditions, timeout=60)
+    assert result.ids.tolist() == [7]
 
 
 def test_attributes_outlive_the_input_for_rebuilds_and_audits(start_cluster, tmp_path):

@@ -1,6 +1,7 @@
 """The conversion of id lists and filter values, which needs no cluster."""
 
 import cProfile
+import datetime
 import pstats
 from types import SimpleNamespace
 
@@ -108,10 +109,24 @@ def test_bytes_text_and_boolean_masks_are_not_ids(ids):
         convert_ids(ids)
 
 
-@pytest.mark.parametrize("value", [np.datetime64("2026-01-01", "ns"), np.timedelta64(5, "ns")])
-def test_times_are_not_converted_to_integers(value):
+def test_durations_are_not_converted_to_integers():
     with pytest.raises(InvalidArgumentError, match="signed 64-bit integer"):
-        convert_filter({"released": {"$lt": value}})
+        convert_filter({"released": {"$lt": np.timedelta64(5, "ns")}})
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (np.datetime64("1970-01-02"), {"date_value": 1}),
+        (datetime.date(1969, 12, 31), {"date_value": -1}),
+        (np.datetime64("1970-01-01T00:00:01", "ns"), {"timestamp_value": 10**6}),
+        (datetime.datetime.fromisoformat("1970-01-01T00:00:01"), {"timestamp_value": 10**6}),
+        (datetime.datetime.fromisoformat("1970-01-01T02:00:00+02:00"), {"timestamp_value": 0}),
+    ],
+)
+def test_times_keep_their_type(value, expected):
+    (condition,) = convert_filter({"released": {"$lt": value}}).conditions
+    assert list(condition.values) == [AttributeValue(**expected)]
 
 
 @pytest.mark.parametrize(

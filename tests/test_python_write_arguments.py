@@ -109,14 +109,15 @@ def test_only_negative_ids_are_signed(ids, has_signed_ids):
         ({"vectors": [[1, 2], [3, None], [5, 6]]}, "row 1, vectors"),
         ({"vectors": [[1, 2], [3, 4], [5, "6"]]}, "row 2, vectors"),
         ({"attributes": {"a": [1, 2]}}, "'a' has 2 values for 3 ids"),
-        ({"attributes": {"a": [1, 2.5, 3]}}, "row 1, attribute 'a'"),
-        ({"attributes": {"a": np.array([1, 2, 1e18])}}, "row 2, attribute 'a'"),
+        ({"attributes": {"a": [LARGE, 2.5, 3]}}, "row 1, attribute 'a'"),
+        ({"attributes": {"a": [[1], [], [2, None]]}}, "row 2, attribute 'a'"),
         ({"attributes": {"a": [1, None, "3"]}}, "row 2, attribute 'a'"),
         ({"attributes": {"a": [1, True, 3]}}, "row 1, attribute 'a'"),
         ({"attributes": {"a": [1, -2, 2**63]}}, "row 2, attribute 'a'"),
         ({"attributes": {"a": [1, 2, 2**63]}}, "row 2, attribute 'a'"),
         ({"attributes": {"a": ["a", b"b", "c"]}}, "row 1, attribute 'a'"),
-        ({"attributes": {"a": np.zeros(3, "datetime64[ns]")}}, "row 0, attribute 'a'"),
+        ({"attributes": {"a": np.zeros(3, "timedelta64[ns]")}}, "row 0, attribute 'a'"),
+        ({"attributes": {"a": [["us"], None, "us"]}}, "row 2, attribute 'a'"),
     ],
 )
 def test_error_names_the_row_and_the_field(arguments, message):

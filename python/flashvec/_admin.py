@@ -3,7 +3,7 @@
 import os
 import time
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
@@ -157,6 +157,7 @@ class AdminClient:
         expected_rows: int | None = None,
         as_of_revision: int | None = None,
         attribute_columns: str | Sequence[str] | None = None,
+        attribute_types: Mapping[str, str] | None = None,
         selective_attribute: str | None = None,
         queries: PathLike | None = None,
         model_tag: str = "",
@@ -204,6 +205,7 @@ class AdminClient:
                 expected_row_count=expected_rows,
                 attribute_columns=attribute_columns,
                 no_attribute_columns=attribute_columns is not None and len(attribute_columns) == 0,
+                attribute_types=map("=".join, (attribute_types or {}).items()),
                 selective_attribute=selective_attribute,
             ),
             as_of_revision=as_of_revision,

@@ -1,5 +1,8 @@
 """Converts the `attributes` of a write to messages, without a Python loop over the rows."""
 
+import datetime
+import decimal
+import itertools
 from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
 
@@ -9,13 +12,15 @@ import numpy.typing as npt
 from flashvec._columns import Column, convert_to_array, is_integer_type, read_column
 from flashvec._errors import InvalidArgumentError
 from flashvec._raw_messages import derive_raw_message_type
+from flashvec._times import DATE_DTYPE, TIMESTAMP_DTYPE, convert_times
 from flashvec.v1 import search_pb2
 
 Array = npt.NDArray[Any]
 
-_RawAttributeValues = derive_raw_message_type(search_pb2.AttributeValues)
-# The last is the type of `pandas.NA`.
-_NULL_TYPE_NAMES = ("NoneType", "NAType")
+RawAttributeValues = derive_raw_message_type(search_pb2.AttributeValues)
+# Also the types of `pandas.NA` and `pandas.NaT`.
+_NULL_TYPE_NAMES = ("NoneType", "NAType", "NaTType")
+_LIST_TYPES = (list, tuple, np.ndarray)
 # A larger float may be a rounded integer.
 _MAX_EXACT_FLOAT = 2**53 - 1
 
@@ -30,15 +35,6 @@ class Table(Protocol):
 
 
 Attributes = Mapping[str, Iterable[Any]] | Table
-
-
-def _get_dtype(value_type: type) -> type | None:
-    """Returns None for a type that no attribute has."""
-    if issubclass(value_type, bool | np.bool_):
-        return np.bool_
-    if is_integer_type(value_type) or issubclass(value_type, float | np.floating):
-        return np.int64
-    return np.object_ if issubclass(value_type, str) else None
 
 
 def _read_values(name: str, values: Any) -> Array:
@@ -65,44 +61,96 @@ def _group_rows_by_type(values: Array) -> list[tuple[type, Array]]:
     return [(each, np.flatnonzero(type_ids == id(each))) for each in distinct_types]
 
 
-def _convert_values(name: str, values: Array) -> tuple[Array | None, Array]:
-    """Returns booleans, int64 or strings, or None if all rows are null, and the mask of nulls."""
+class _ScalarConverter:
+    """Converts the values of an attribute, or the elements of its lists, to one dtype."""
 
-    def refuse_rows(rows: Array, expected: str) -> None:
-        if len(rows) > 0:
+    def __init__(self, name: str, values: Array, rows: Array) -> None:
+        """`rows` has the row of each of `values`."""
+        self._name, self._values, self._rows = name, values, rows
+        # Booleans, int64, float64, times or strings. None if all values are null.
+        self.converted: Array | None = None
+        self.is_null = np.ones(len(values), bool)
+        for value_type, indices in _group_rows_by_type(values):
+            if value_type.__name__ not in _NULL_TYPE_NAMES:
+                self._store_values(indices, self._convert_type(value_type, indices))
+
+    def refuse_values(self, indices: Array, expected: str) -> None:
+        if len(indices) > 0:
             raise InvalidArgumentError(
-                f"row {rows[0]}, attribute {name!r}: the value is {values[rows[0]]!r:.64}; "
-                f"expected {expected}"
+                f"row {self._rows[indices[0]]}, attribute {self._name!r}: the value is "
+                f"{self._values[indices[0]]!r:.64}; expected {expected}"
             )
 
-    converted: Array | None = None
-    is_null = np.ones(len(values), bool)
-    for value_type, rows in _group_rows_by_type(values):
-        if value_type.__name__ in _NULL_TYPE_NAMES:
-            continue
-        dtype = _get_dtype(value_type)
-        if dtype is None:
-            refuse_rows(rows, "a string, an integer, a boolean or None")
-        elif issubclass(value_type, float | np.floating):
-            # pandas stores integers beside a null as floats, and the null of any type as NaN.
-            numbers = values[rows].astype(np.float64)
-            is_number = ~np.isnan(numbers)
-            is_exact = (numbers == np.rint(numbers)) & (np.abs(numbers) <= _MAX_EXACT_FLOAT)
-            refuse_rows(rows[is_number & ~is_exact], "an integer")
-            rows = rows[is_number]
-        elif dtype is np.int64 and values.dtype.kind in "uO":
-            integers = values[rows].astype(object)
-            is_outside = (integers < -(2**63)) | (integers >= 2**63)
-            refuse_rows(rows[is_outside], "a signed 64-bit integer")
-        if len(rows) == 0:
-            continue
-        if converted is None:
-            converted = np.full(len(values), "" if dtype is np.object_ else 0, dtype)
-        elif converted.dtype != dtype:
-            refuse_rows(rows, f"the type of row {is_null.argmin()}")
-        converted[rows] = values[rows]
-        is_null[rows] = False
-    return converted, is_null
+    def _convert_type(self, value_type: type, indices: Array) -> Array:
+        values: Array = self._values[indices]
+        if issubclass(value_type, bool | np.bool_):
+            return values.astype(bool)
+        if issubclass(value_type, float | np.floating | decimal.Decimal):
+            return values.astype(np.float64)
+        if issubclass(value_type, datetime.date | np.datetime64):
+            return convert_times(values)
+        if is_integer_type(value_type):
+            if values.dtype.kind in "uO":
+                integers = values.astype(object)
+                is_outside = (integers < -(2**63)) | (integers >= 2**63)
+                self.refuse_values(indices[is_outside], "a signed 64-bit integer")
+            return values.astype(np.int64)
+        if not issubclass(value_type, str):
+            self.refuse_values(indices, "a string, a number, a boolean, a time, a list or None")
+        return values.astype(object)
+
+    def _store_values(self, indices: Array, values: Array) -> None:
+        # pandas stores integers beside a null as floats, and the null of any type as NaN.
+        if values.dtype.kind in "fM":
+            indices, values = indices[~np.isnan(values)], values[~np.isnan(values)]
+        if len(values) == 0:
+            return
+        if values.dtype == np.float64 and np.all(
+            (values == np.rint(values)) & (np.abs(values) <= _MAX_EXACT_FLOAT)
+        ):
+            values = values.astype(np.int64)
+        if self.converted is None:
+            fill_value = "" if values.dtype == object else 0
+            self.converted = np.full(len(self._values), fill_value, values.dtype)
+        elif {self.converted.dtype.kind, values.dtype.kind} == {"i", "f"}:
+            integers = values if values.dtype == np.int64 else self.converted
+            if np.abs(integers.astype(np.float64)).max() > _MAX_EXACT_FLOAT:
+                self.refuse_values(indices, "no float beside an integer beyond 2**53")
+            self.converted = self.converted.astype(np.float64)
+        elif self.converted.dtype != values.dtype:
+            self.refuse_values(indices, f"the type of row {self._rows[self.is_null.argmin()]}")
+        self.converted[indices] = values
+        self.is_null[indices] = False
+
+
+def _convert_lists(name: str, values: Array, is_list: Array, message: Any) -> Array | None:
+    """Sets the `list_sizes` of `message`, and returns the converted elements."""
+    others = _ScalarConverter(name, values[~is_list], np.flatnonzero(~is_list))
+    others.refuse_values(np.flatnonzero(~others.is_null), f"a list, as in row {is_list.argmax()}")
+    sizes = np.zeros(len(values), "<u4")
+    sizes[is_list] = np.fromiter(map(len, values[is_list]), "<u4")
+    message.list_sizes = sizes.tobytes()
+    elements = np.fromiter(itertools.chain.from_iterable(values[is_list]), object)
+    converter = _ScalarConverter(name, elements, np.repeat(np.arange(len(values)), sizes))
+    converter.refuse_values(np.flatnonzero(converter.is_null), "a string or an integer in a list")
+    return converter.converted
+
+
+def _set_values(values: Array, message: Any) -> None:
+    if values.dtype == np.bool_:
+        message.bool_values = values.tobytes()
+    elif values.dtype == np.float64:
+        message.float_values = values.tobytes()
+    elif values.dtype == object:
+        strings = list(map(str.encode, values))
+        message.string_sizes = np.fromiter(map(len, strings), "<u4", len(strings)).tobytes()
+        message.string_data = b"".join(strings)
+    else:
+        message.int_values = values.tobytes()
+        if values.dtype == DATE_DTYPE:
+            message.type = search_pb2.ATTRIBUTE_TYPE_DATE
+        elif values.dtype == TIMESTAMP_DTYPE:
+            message.type = search_pb2.ATTRIBUTE_TYPE_TIMESTAMP
 
 
 def _encode_attribute(name: str, column: Any, row_count: int) -> bytes:
@@ -111,18 +159,19 @@ def _encode_attribute(name: str, column: Any, row_count: int) -> bytes:
         raise InvalidArgumentError(
             f"attribute {name!r} has {len(values)} values for {row_count} ids"
         )
-    converted, is_null = _convert_values(name, values)
-    message = _RawAttributeValues(name=name, is_null=is_null.tobytes() if is_null.any() else b"")
-    if converted is None:
-        return bytes(message.SerializeToString())
-    if converted.dtype == np.bool_:
-        message.bool_values = converted.tobytes()
-    elif converted.dtype == np.int64:
-        message.int_values = converted.tobytes()
+    is_list = np.zeros(row_count, bool)
+    for value_type, rows in _group_rows_by_type(values):
+        is_list[rows] = issubclass(value_type, _LIST_TYPES)
+    message = RawAttributeValues(name=name)
+    if is_list.any():
+        converted, is_null = _convert_lists(name, values, is_list, message), ~is_list
     else:
-        strings = list(map(str.encode, converted))
-        message.string_sizes = np.fromiter(map(len, strings), "<u4", row_count).tobytes()
-        message.string_data = b"".join(strings)
+        converter = _ScalarConverter(name, values, np.arange(row_count))
+        converted, is_null = converter.converted, converter.is_null
+    if is_null.any():
+        message.is_null = is_null.tobytes()
+    if converted is not None:
+        _set_values(converted, message)
     return bytes(message.SerializeToString())
 
 

@@ -1,5 +1,7 @@
 """Converts a filter such as {"price": {"$lt": 50}} to a Filter message."""
 
+import datetime
+import decimal
 import functools
 import numbers
 from collections.abc import Iterable, Mapping
@@ -10,11 +12,14 @@ import numpy.typing as npt
 
 from flashvec._columns import Column, read_column
 from flashvec._errors import InvalidArgumentError
+from flashvec._times import DATE_DTYPE, convert_times
 from flashvec.v1 import search_pb2
 
 Filter = Mapping[str, Any]
 
-_OPERATORS = ("$eq", "$ne", "$in", "$nin", "$lt", "$lte", "$gt", "$gte")
+_OPERATORS = ("$eq", "$ne", "$in", "$nin", "$lt", "$lte", "$gt", "$gte", "$exists")
+_LOGICAL_OPERATORS = ("$and", "$or", "$not")
+_MAX_DEPTH = 8
 # The nodes check the exact limits. These keep a request below the size that the transport refuses.
 _MAX_VALUE_COUNT = 4096
 MAX_FILTER_BYTES = 128 << 10
@@ -23,21 +28,29 @@ _VARINT_CONTINUATION_BIT = 0x80
 
 
 def _convert_value(attribute: str, value: object) -> dict[str, Any]:
-    # NumPy converts these to integers whose unit may not be the attribute's.
-    is_time = isinstance(value, np.datetime64 | np.timedelta64)
-    if isinstance(value, np.generic) and not is_time:
+    if isinstance(value, datetime.date | np.datetime64) and str(value) != "NaT":
+        (time,) = convert_times(np.array([value]))
+        field = "date_value" if time.dtype == DATE_DTYPE else "timestamp_value"
+        return {field: int(time.astype(np.int64))}
+    # NumPy converts this to an integer whose unit may not be the attribute's.
+    is_duration = isinstance(value, np.timedelta64)
+    if isinstance(value, np.generic) and not is_duration:
         value = value.item()
-    if isinstance(value, float) and value.is_integer() and abs(value) < 2**53:
-        value = int(value)
+    if isinstance(value, decimal.Decimal):
+        value = float(value)
+    if isinstance(value, float):
+        # Nodes of release 0.4.0 take only integers.
+        is_integer = value.is_integer() and abs(value) < 2**53
+        return {"int_value": int(value)} if is_integer else {"float_value": value}
     if isinstance(value, bool):
         return {"bool_value": value}
     if isinstance(value, str):
         return {"string_value": value}
-    if isinstance(value, numbers.Integral) and not is_time and -(2**63) <= int(value) < 2**63:
+    if isinstance(value, numbers.Integral) and not is_duration and -(2**63) <= int(value) < 2**63:
         return {"int_value": int(value)}
     raise InvalidArgumentError(
         f"filter on attribute {attribute!r}: a value is {value!r:.64}; "
-        "expected a string, a signed 64-bit integer or a boolean"
+        "expected a string, a signed 64-bit integer, a float, a boolean, a date or a datetime"
     )
 
 
@@ -103,12 +116,30 @@ def _add_condition(
             condition.values.add(**_convert_value(attribute, value))
 
 
-def add_conditions(message: search_pb2.Filter, conditions: Filter) -> None:
+def _add_logical_operator(
+    message: search_pb2.Filter, operator: str, operand: object, depth: int
+) -> None:
+    if depth > _MAX_DEPTH:
+        raise InvalidArgumentError(
+            f"filter has too many levels of $and, $or and $not; the limit is {_MAX_DEPTH}"
+        )
+    filters: Any = [operand] if operator == "$not" else operand
+    if not isinstance(filters, list | tuple):
+        raise InvalidArgumentError(f"filter: {operator} needs a list of filters")
+    condition = message.conditions.add(op=f"FILTER_OPERATOR_{operator[1:].upper()}")
+    for conditions in filters:
+        add_conditions(condition.filters.add(), conditions, depth)
+
+
+def add_conditions(message: search_pb2.Filter, conditions: Filter, depth: int = 0) -> None:
     if not isinstance(conditions, Mapping) or not all(isinstance(key, str) for key in conditions):
         raise InvalidArgumentError(
             f"filter is {conditions!r:.64}; expected a dict by attribute name"
         )
     for attribute, value in conditions.items():
+        if attribute in _LOGICAL_OPERATORS:
+            _add_logical_operator(message, attribute, value, depth + 1)
+            continue
         operands = value if isinstance(value, Mapping) and value else {"$eq": value}
         for operator, operand in operands.items():
             _add_condition(message, attribute, operator, operand)

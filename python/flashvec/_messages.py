@@ -4,7 +4,7 @@ import itertools
 import operator
 import time
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, SupportsIndex, TypedDict
 
 import numpy as np
@@ -15,6 +15,7 @@ from flashvec._connection import MAX_REQUEST_BYTES
 from flashvec._errors import DeadlineExceededError, InvalidArgumentError
 from flashvec._filters import MAX_FILTER_BYTES, Filter, add_conditions
 from flashvec._raw_messages import derive_raw_message_type
+from flashvec._returned_attributes import decode_attributes
 from flashvec.v1 import search_pb2
 
 Ids = Iterable[int] | npt.NDArray[np.integer[Any]]
@@ -43,6 +44,8 @@ class SearchOptions(TypedDict, total=False):
     exclude_ids: Ids | None
     # Conditions on attributes, such as {"country": "us", "price": {"$lt": 50}}.
     filter: Filter | None
+    # The names of the attributes that `SearchResult.attributes` has.
+    return_attributes: str | Iterable[str] | None
     # The answer's epoch is at least this, and at least that of every earlier answer of the client.
     min_epoch: int
     # By default "interactive" for a timeout of up to 0.25 s, and "batch" above.
@@ -69,6 +72,9 @@ class SearchResult:
     revision: int = 0
     # Set only for a search with `allow_below_target`.
     is_below_target: bool = False
+    # By name, a value for each id. The dtype is object for strings and lists, and beside a null,
+    # which is None.
+    attributes: dict[str, npt.NDArray[Any]] = field(default_factory=dict)
 
 
 RawSearchRequest = derive_raw_message_type(search_pb2.SearchRequest)
@@ -151,6 +157,7 @@ def create_request_encoder(
     version: int = 0,
     exclude_ids: Ids | None = None,
     filter: Filter | None = None,
+    return_attributes: str | Iterable[str] | None = None,
     min_epoch: int = 0,
     priority: Priority = None,
     min_revision: int = 0,
@@ -171,6 +178,9 @@ def create_request_encoder(
         model_tag=model_tag,
         version=version,
         exclude_ids=b"" if exclude_ids is None else convert_ids(exclude_ids).tobytes(),
+        return_attributes=[return_attributes]
+        if isinstance(return_attributes, str)
+        else return_attributes,
         min_epoch=min_epoch,
         priority=_PRIORITIES[priority],
         min_revision=min_revision,
@@ -214,4 +224,5 @@ def convert_response(response: Any) -> SearchResult:
         denylist_revision=response.denylist_revision,
         revision=response.revision,
         is_below_target=response.is_below_target,
+        attributes=decode_attributes(response.attributes),
     )

@@ -16,7 +16,9 @@ import numpy.typing as npt
 from flashvec._connection import Credentials
 from flashvec._errors import STATUS_CODES, FlashvecError, InvalidArgumentError, make_error
 from flashvec._messages import SearchResult
+from flashvec._returned_attributes import decode_attributes
 from flashvec._writes import EncodedWrite
+from flashvec.v1 import search_pb2
 
 # A serialized SearchRequest, or a write.
 Request = bytes | EncodedWrite
@@ -39,6 +41,8 @@ class _Completion(ctypes.Structure):
         ("epoch", c_uint64),
         ("denylist_revision", c_uint64),
         ("revision", c_uint64),
+        ("attributes", c_void_p),
+        ("attribute_byte_count", c_uint64),
         ("has_signed_ids", c_bool),
         ("is_below_target", c_bool),
         ("is_write", c_bool),
@@ -82,6 +86,13 @@ def _copy_array(address: int | None, count: int, dtype: npt.DTypeLike) -> npt.ND
     ).copy()
 
 
+def _decode_attributes(completion: _Completion) -> dict[str, npt.NDArray[Any]]:
+    if completion.attribute_byte_count == 0:
+        return {}
+    message = ctypes.string_at(completion.attributes, completion.attribute_byte_count)
+    return decode_attributes(search_pb2.SearchResponse.FromString(message).attributes)
+
+
 def _convert_completion(completion: _Completion) -> Outcome:
     if completion.code != 0:
         message = completion.error_message.decode(errors="replace")
@@ -97,6 +108,7 @@ def _convert_completion(completion: _Completion) -> Outcome:
         denylist_revision=completion.denylist_revision,
         revision=completion.revision,
         is_below_target=completion.is_below_target,
+        attributes=_decode_attributes(completion),
     )
 
 

@@ -7,6 +7,7 @@ from google.protobuf import descriptor_pb2, message_factory
 _Field = descriptor_pb2.FieldDescriptorProto
 _FIXED_WIDTH_TYPES = (
     _Field.TYPE_BOOL,
+    _Field.TYPE_DOUBLE,
     _Field.TYPE_FIXED32,
     _Field.TYPE_FIXED64,
     _Field.TYPE_FLOAT,

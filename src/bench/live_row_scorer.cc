@@ -31,7 +31,7 @@ void LiveRowScorer::ApplyWrite(const ProjectedWrite& write) {
   for (size_t row = 0; row < write.ids.size(); ++row) {
     const uint64_t id = write.ids[row];
     for (const uint32_t column : write.columns) {
-      if (!filter_.columns().empty()) written_keys_[{id, column}] = ConsumeKey(tuples);
+      if (!filter_.conditions().empty()) written_keys_[{id, column}] = ConsumeKey(tuples);
     }
     if (write.kind != pb::WRITE_KIND_UPDATE) {
       IdState& state = id_states_.try_emplace(id, IdState{revision_}).first->second;
@@ -40,7 +40,7 @@ void LiveRowScorer::ApplyWrite(const ProjectedWrite& write) {
       std::vector<float> vector(vectors.row(row).begin(), vectors.row(row).end());
       CHECK_OK(CanonicalizeVector(schema_.metric, vector));
       AppendRow(id, vector, state);
-    } else if (!filter_.columns().empty()) {
+    } else if (!filter_.conditions().empty()) {
       const auto state = id_states_.find(id);
       if (state == id_states_.end()) {
         max_scored_revision_ = std::min(max_scored_revision_, revision_ - 1);
@@ -73,16 +73,14 @@ void LiveRowScorer::AppendRow(uint64_t id, std::span<const float> vector, IdStat
 
 bool LiveRowScorer::IsEligible(uint64_t id, std::string_view base_tuple) const {
   if (is_denied_(id)) return false;
-  if (filter_.columns().empty()) return true;
+  if (filter_.conditions().empty()) return filter_.MatchesKeys({});
   std::vector<std::string_view> keys(schema_.attributes.size());
   for (uint32_t column = 0; column < keys.size(); ++column) {
     if (!base_tuple.empty()) keys[column] = ConsumeKey(base_tuple);
     const auto written_key = written_keys_.find({id, column});
     if (written_key != written_keys_.end()) keys[column] = written_key->second;
   }
-  return std::ranges::all_of(filter_.columns(), [&](const ColumnFilter& column) {
-    return column.ContainsKey(keys[column.column_index]);
-  });
+  return filter_.MatchesKeys(keys);
 }
 
 bool LiveRowScorer::IsBaseRowEligible(uint64_t id, std::string_view tuple) const {

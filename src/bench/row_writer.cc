@@ -9,20 +9,41 @@
 namespace flashvec {
 namespace {
 
+// An empty list has the type of integers, which every list attribute accepts.
 std::optional<AttributeValue> DecodeKey(std::string_view key) {
-  if (key.empty()) return std::nullopt;
-  if (IsIntegerKey(key)) return DecodeIntegerKey(key);
-  if (GetKeyTypeName(key) == "boolean") return key == MakeBooleanKey(true);
-  return std::string(key.substr(1));
+  std::vector<int64_t> integers;
+  std::vector<std::string> strings;
+  switch (GetKeyType(key)) {
+    case KeyType::kNull:
+      return std::nullopt;
+    case KeyType::kBoolean:
+      return key == MakeBooleanKey(true);
+    case KeyType::kInteger:
+      return DecodeIntegerKey(key);
+    case KeyType::kFloat:
+      return DecodeFloatKey(key);
+    case KeyType::kDate:
+      return Date(std::chrono::days(DecodeIntegerKey(key)));
+    case KeyType::kTimestamp:
+      return Timestamp(std::chrono::microseconds(DecodeIntegerKey(key)));
+    case KeyType::kString:
+      return std::string(key.substr(1));
+    case KeyType::kStringList:
+      VisitScalarKeys(key, [&](auto element) { strings.emplace_back(element.substr(1)); });
+      return strings;
+    default:
+      VisitScalarKeys(key, [&](auto element) { integers.push_back(DecodeIntegerKey(element)); });
+      return integers;
+  }
 }
 
 }  // namespace
 
-size_t GetMaxRowsPerWrite(size_t dimension, size_t attribute_count) {
+size_t GetMaxRowsPerWrite(size_t dimension, size_t value_count) {
   constexpr size_t kMaxHeaderBytes = size_t{1} << 20;
   constexpr size_t kMaxValueBytes = sizeof(bool) + sizeof(uint32_t) + kMaxAttributeStringBytes;
   const size_t row_bytes =
-      sizeof(uint64_t) + dimension * sizeof(float) + attribute_count * kMaxValueBytes;
+      sizeof(uint64_t) + dimension * sizeof(float) + value_count * kMaxValueBytes;
   return std::min(kMaxWriteRowCount, (kMaxWriteRequestBytes - kMaxHeaderBytes) / row_bytes);
 }
 

@@ -12,7 +12,8 @@
 namespace flashvec {
 
 // The most rows that fit in one call, whatever the values of their attributes.
-size_t GetMaxRowsPerWrite(size_t dimension, size_t attribute_count);
+// `value_count` is a result of WriteInput::CountMaxValuesPerRow.
+size_t GetMaxRowsPerWrite(size_t dimension, size_t value_count);
 
 // Calls Client::WriteAsync with `rows` in place of those of `batch`. `attribute_names` are the
 // columns of their tuples.

@@ -8,7 +8,8 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
-#include "index/attributes/attribute_tuple.h"
+#include "index/attributes/attribute_dictionary.h"
+#include "index/encoding/attribute_layout.h"
 #include "index/metric.h"
 #include "index/recall_promise.h"
 
@@ -90,9 +91,11 @@ void DescribeAttributes(const google::protobuf::RepeatedPtrField<pb::AttributeCo
   for (const pb::AttributeColumn& column : columns) {
     v1::AttributeSchema& attribute = *summary.add_attributes();
     attribute.set_name(column.name());
-    if (!column.keys().empty() && !column.keys(0).empty()) {
-      attribute.set_type(GetKeyTypeName(column.keys(0)));
-    }
+    if (GetScalarKeyType(column) == KeyType::kNull) continue;
+    attribute.set_type(GetTypeName(GetColumnType(column)));
+    attribute.set_dictionary_size(column.is_integer_range() ? 0 : column.max_code());
+    attribute.set_bit_count(AttributeLayout(column, /*entry_capacity=*/1).GetBitsPerEntry());
+    attribute.set_has_value_lists(HasValueLists(column));
   }
 }
 

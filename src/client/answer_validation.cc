@@ -1,11 +1,17 @@
 #include "client/answer_validation.h"
 
+#include <algorithm>
+
 #include <absl/strings/str_cat.h>
 
 namespace flashvec {
 
 absl::Status ValidateAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response) {
-  if (response.ids_size() != response.distances_size()) {
+  const auto has_all_rows = [&](const v1::AttributeValues& values) {
+    return values.is_null_size() == response.ids_size();
+  };
+  if (response.ids_size() != response.distances_size() ||
+      !std::ranges::all_of(response.attributes(), has_all_rows)) {
     return absl::InternalError("the node sent a malformed response");
   }
   if (response.epoch() < request.min_epoch()) {

@@ -57,6 +57,8 @@ struct Completion {
   uint64_t epoch;
   uint64_t denylist_revision;
   uint64_t revision;
+  const char* attributes;
+  uint64_t attribute_byte_count;
   bool has_signed_ids;
   bool is_below_target;
   bool is_write;
@@ -151,6 +153,8 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
                  .epoch = result.epoch,
                  .denylist_revision = result.denylist_revision,
                  .revision = result.revision,
+                 .attributes = result.serialized_attributes.data(),
+                 .attribute_byte_count = result.serialized_attributes.size(),
                  .has_signed_ids = result.has_signed_ids,
                  .is_below_target = result.is_below_target,
                  .is_write = is_write};

@@ -70,8 +70,19 @@ enum class SearchPriority {
   kBatch = 2,
 };
 
-// Must be of the attribute's type.
-using AttributeValue = std::variant<bool, int64_t, std::string>;
+using Date = std::chrono::sys_days;
+using Timestamp = std::chrono::sys_time<std::chrono::microseconds>;
+
+// Must be of the attribute's type, or convert to it exactly. A filter compares the elements of a
+// list, so its values are no lists.
+using AttributeValue = std::variant<bool, int64_t, std::string, double, Date, Timestamp,
+                                    std::vector<int64_t>, std::vector<std::string>>;
+
+struct AttributeArray {
+  std::string name;
+  // One for each id; std::nullopt is null.
+  std::vector<std::optional<AttributeValue>> values;
+};
 
 // Strings are ordered bytewise, and false precedes true.
 enum class FilterOperator {
@@ -83,14 +94,24 @@ enum class FilterOperator {
   kLessOrEqual = 6,
   kGreater = 7,
   kGreaterOrEqual = 8,
+  // Takes one boolean: whether the attribute is not null.
+  kExists = 9,
+  // These three take `filters` instead of an attribute and values.
+  kAnd = 10,
+  kOr = 11,
+  // Takes one filter, and holds exactly where that does not.
+  kNot = 12,
 };
 
-// A row whose attribute is null meets no condition on it.
+// A null meets only kExists with the value false. A list meets kNotEqual and kNotIn if all of its
+// elements do, and the other comparisons if any does.
 struct FilterCondition {
   std::string attribute;
   FilterOperator op = FilterOperator::kEqual;
   // Any number for kIn and kNotIn, and otherwise one.
   std::vector<AttributeValue> values;
+  // Each is a conjunction. They may be nested 8 deep.
+  std::vector<std::vector<FilterCondition>> filters = {};
 };
 
 // The views need to be valid only during the call that takes the query.
@@ -115,6 +136,8 @@ struct SearchQuery {
   uint64_t min_revision = 0;
   // Returns an answer that the node estimates to be below the recall target, instead of an error.
   bool allow_below_target = false;
+  // The names of the attributes whose values the answer has.
+  std::span<const std::string> return_attributes;
 };
 
 // A complete answer or an error, never part of an answer.
@@ -147,7 +170,12 @@ struct SearchResult {
   // Requests sent for this query, including retries and hedges. Also set for errors.
   uint32_t attempt_count = 0;
 
+  // A flashvec.v1.SearchResponse with only the attributes.
+  std::string serialized_attributes;
+
   bool ok() const { return code == ErrorCode::kOk; }
+  // Returns one array for each of the query's `return_attributes`.
+  std::vector<AttributeArray> DecodeAttributes() const;
 };
 
 enum class WriteOperation {
@@ -157,12 +185,6 @@ enum class WriteOperation {
   kUpdate = 1,
   // Ignores absent ids.
   kDelete = 2,
-};
-
-struct AttributeArray {
-  std::string name;
-  // One for each id; std::nullopt is null.
-  std::vector<std::optional<AttributeValue>> values;
 };
 
 inline constexpr std::chrono::seconds kDefaultClientWriteTimeout{30};

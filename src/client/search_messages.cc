@@ -1,5 +1,7 @@
 #include "client/search_messages.h"
 
+#include "client/attribute_messages.h"
+
 namespace flashvec {
 
 v1::Filter CreateFilterMessage(std::span<const FilterCondition> conditions) {
@@ -13,7 +15,16 @@ v1::Filter CreateFilterMessage(std::span<const FilterCondition> conditions) {
       if (const auto* boolean = std::get_if<bool>(&value)) output.set_bool_value(*boolean);
       if (const auto* integer = std::get_if<int64_t>(&value)) output.set_int_value(*integer);
       if (const auto* text = std::get_if<std::string>(&value)) output.set_string_value(*text);
+      if (const auto* number = std::get_if<double>(&value)) output.set_float_value(*number);
+      if (const auto* date = std::get_if<Date>(&value)) {
+        output.set_date_value(date->time_since_epoch().count());
+      }
+      if (const auto* time = std::get_if<Timestamp>(&value)) {
+        output.set_timestamp_value(time->time_since_epoch().count());
+      }
     }
+    for (const auto& operand : condition.filters)
+      *message.add_filters() = CreateFilterMessage(operand);
   }
   return filter;
 }
@@ -27,6 +38,8 @@ v1::SearchRequest CreateSearchRequest(const SearchQuery& query) {
   request.set_model_tag(query.model_tag);
   request.set_version(query.version);
   request.set_skip_search(query.skip_search);
+  request.mutable_return_attributes()->Add(query.return_attributes.begin(),
+                                           query.return_attributes.end());
   if (!query.filter.empty()) *request.mutable_filter() = CreateFilterMessage(query.filter);
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
   request.set_min_revision(query.min_revision);
@@ -35,6 +48,8 @@ v1::SearchRequest CreateSearchRequest(const SearchQuery& query) {
 }
 
 SearchResult CreateSearchResult(const v1::SearchResponse& response) {
+  v1::SearchResponse attributes;
+  *attributes.mutable_attributes() = response.attributes();
   const v1::SearchCost& cost = response.cost();
   return {.ids = {response.ids().begin(), response.ids().end()},
           .distances = {response.distances().begin(), response.distances().end()},
@@ -47,7 +62,14 @@ SearchResult CreateSearchResult(const v1::SearchResponse& response) {
           .lists_scanned = cost.lists_scanned(),
           .drive_reads = cost.drive_reads(),
           .drive_bytes_read = cost.drive_bytes_read(),
-          .node_count = cost.node_count()};
+          .node_count = cost.node_count(),
+          .serialized_attributes = attributes.SerializeAsString()};
+}
+
+std::vector<AttributeArray> SearchResult::DecodeAttributes() const {
+  v1::SearchResponse response;
+  if (!response.ParseFromString(serialized_attributes)) return {};
+  return DecodeAttributeArrays(response.attributes());
 }
 
 }  // namespace flashvec

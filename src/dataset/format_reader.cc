@@ -27,6 +27,11 @@ std::vector<size_t> FindColumns(std::span<const ColumnDescription> columns, Pred
   return indices;
 }
 
+bool IsAttributeColumn(const std::string& name, const VectorReaderOptions& options) {
+  return options.attribute_types.contains(name) ||
+         std::ranges::count(options.attribute_columns, name) > 0;
+}
+
 // 2 for a name such as "embedding", 1 for one such as "title_embedding", and otherwise 0.
 int RankEmbeddingName(std::string_view column_name) {
   static const std::regex kSuffix(R"((_(v?\d+|json|str|string|bytes|blob|b64|base64))+$)",
@@ -52,7 +57,9 @@ absl::StatusOr<size_t> FindEmbeddingColumn(std::span<const ColumnDescription> co
                                           ? options.preferred_embedding_column
                                           : options.embedding_column;
   const std::vector<size_t> embeddings = FindColumns(columns, [&](const ColumnDescription& column) {
-    return column.is_number_list && (embedding_name.empty() || column.name == embedding_name);
+    return column.is_number_list &&
+           (embedding_name.empty() ? !IsAttributeColumn(column.name, options)
+                                   : column.name == embedding_name);
   });
   if (embeddings.size() > 1) {
     return MakeColumnError(columns,
@@ -174,12 +181,15 @@ std::string DescribeIdCandidates(std::span<const std::string> names) {
 }
 
 absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> columns,
-                                         std::string_view selected_name, bool is_query_log) {
+                                         std::string_view selected_name,
+                                         const VectorReaderOptions& options) {
+  const bool is_query_log = options.is_query_log;
   // The results of a query may be as many as its components.
   if (is_query_log && absl::EqualsIgnoreCase(selected_name, "query")) return absl::OkStatus();
   const int selected_rank = RankEmbeddingName(selected_name);
   for (const ColumnDescription& column : columns) {
     if (column.name == selected_name || !column.can_encode_vector) continue;
+    if (IsAttributeColumn(column.name, options)) continue;
     const int rank = RankEmbeddingName(column.name);
     if (rank < selected_rank || (rank == selected_rank && !column.contains_vector)) continue;
     return MakeColumnError(

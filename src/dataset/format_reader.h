@@ -94,7 +94,8 @@ absl::StatusOr<std::optional<size_t>> FindIdColumn(std::span<const ColumnDescrip
 // Returns INVALID_ARGUMENT if another of `columns` is as likely to hold the embeddings as the list
 // of numbers `selected_name`, by its name and type.
 absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> columns,
-                                         std::string_view selected_name, bool is_query_log);
+                                         std::string_view selected_name,
+                                         const VectorReaderOptions& options);
 
 // Applies the column rules of VectorReaderOptions, except those for ambiguous embeddings, which
 // depend on the values. Errors list the available columns.

@@ -38,21 +38,32 @@ struct AttributeField {
   std::string default_key;
 };
 
+absl::StatusOr<std::string> DecodeScalarKey(simdjson::dom::element value) {
+  if (value.is_null()) return std::string();
+  if (value.is_bool()) return MakeBooleanKey(value.get_bool().value_unsafe());
+  if (value.is_string()) return MakeStringKey(value.get_string().value_unsafe());
+  if (value.is_int64()) return MakeIntegerKey(value.get_int64().value_unsafe());
+  if (double number = 0; !value.is_uint64() && value.get(number) == simdjson::SUCCESS) {
+    return MakeFloatKey(std::abs(number) == kJsonInfinity ? number * HUGE_VAL : number);
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      "the value is ", value.is_number() ? simdjson::minify(value) : "nested",
+      "; expected a string, a signed 64-bit integer, a float, a boolean or a flat list"));
+}
+
 absl::StatusOr<std::string> DecodeAttributeKey(simdjson::dom::object object,
                                                const AttributeField& field, bool file_has_field) {
   simdjson::dom::element value;
   if (object[field.name].get(value) != simdjson::SUCCESS) {
     return file_has_field ? "" : field.default_key;
   }
-  if (value.is_null()) return std::string();
-  if (value.is_bool()) return MakeBooleanKey(value.get_bool().value_unsafe());
-  if (value.is_string()) return MakeStringKey(value.get_string().value_unsafe());
-  if (value.is_int64()) return MakeIntegerKey(value.get_int64().value_unsafe());
-  if (double number = 0; value.get(number) == simdjson::SUCCESS) {
-    return MakeNumberKey(std::abs(number) == kJsonInfinity ? number * HUGE_VAL : number);
+  simdjson::dom::array array;
+  if (value.get(array) != simdjson::SUCCESS) return DecodeScalarKey(value);
+  std::vector<std::string> elements;
+  for (const simdjson::dom::element element : array) {
+    ASSIGN_OR_RETURN(elements.emplace_back(), DecodeScalarKey(element));
   }
-  return absl::InvalidArgumentError(
-      "the value is nested; expected a string, an integer or a boolean");
+  return MakeListKey(elements);
 }
 
 bool IsIntegerList(simdjson::dom::element element) {
@@ -142,7 +153,7 @@ class JsonLinesReader final : public VectorReader {
     is_embedding_field_inferred_ = options.embedding_column.empty();
     accepts_ambiguous_columns_ = options.accepts_ambiguous_columns;
     is_embedding_field_preferred_ = embedding_field_ == options.preferred_embedding_column;
-    is_query_log_ = options.is_query_log;
+    options_ = options;
     accepts_invalid_vectors_ = options.accepts_invalid_vectors;
     for (const std::string& name : options.attribute_columns) {
       const std::optional<std::string> partition_key = FindPartitionKey(path, name, options);
@@ -265,7 +276,7 @@ class JsonLinesReader final : public VectorReader {
   absl::Status CheckOtherFields(uint64_t row, simdjson::dom::object object) const {
     if (!is_embedding_field_inferred_ || accepts_ambiguous_columns_) return absl::OkStatus();
     if (is_embedding_field_preferred_) return CheckNoOtherVector(row, object);
-    const size_t max_size = is_query_log_ ? schema_.dimension : SIZE_MAX;
+    const size_t max_size = options_.is_query_log ? schema_.dimension : SIZE_MAX;
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
       columns.push_back(
@@ -273,8 +284,7 @@ class JsonLinesReader final : public VectorReader {
            .can_encode_vector = !value.is_number() && !value.is_bool(),
            .contains_vector = GetMaxNumberListSize(value, max_size) >= schema_.dimension});
     }
-    const absl::Status status =
-        CheckEmbeddingIsUnambiguous(columns, embedding_field_, is_query_log_);
+    const absl::Status status = CheckEmbeddingIsUnambiguous(columns, embedding_field_, options_);
     return status.ok() ? status : MakeRowError(row, status.message());
   }
 
@@ -327,6 +337,7 @@ class JsonLinesReader final : public VectorReader {
   }
 
   const ByteSource source_;
+  VectorReaderOptions options_;
   simdjson::dom::parser parser_;
   VectorSchema schema_{.element_type = ElementType::kFloat64};
   std::string embedding_field_;
@@ -335,7 +346,6 @@ class JsonLinesReader final : public VectorReader {
   bool ignores_vectors_ = false;
   bool is_embedding_field_inferred_ = false;
   bool is_embedding_field_preferred_ = false;
-  bool is_query_log_ = false;
   bool accepts_invalid_vectors_ = false;
   bool accepts_ambiguous_columns_ = false;
   std::vector<AttributeField> attribute_fields_;

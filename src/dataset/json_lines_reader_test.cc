@@ -42,11 +42,14 @@ TEST_F(JsonLinesReaderTest, IgnoresLargeNumbersAndUnpairedSurrogatesInUnusedFiel
               IsInvalid("expected a 64-bit integer"));
 }
 
-TEST_F(JsonLinesReaderTest, RefusesAnInfiniteAttribute) {
+TEST_F(JsonLinesReaderTest, ReadsAnInfiniteAttribute) {
   const VectorReaderOptions options{.attribute_columns = {"price"}};
   EXPECT_OK(ReadBytes("a.json", R"({"price": NaN, "v": [1]})", options));
-  EXPECT_THAT(ReadBytes("a.json", R"({"price": -Infinity, "v": [1]})", options),
-              IsInvalid("attribute 'price': -inf"));
+  EXPECT_EQ(ReadBytes("a.json", R"({"price": -Infinity, "v": [1]})", options)
+                .value()
+                .attribute_tuples.at(0)
+                .substr(1),
+            MakeFloatKey(-HUGE_VAL));
 }
 
 TEST_F(JsonLinesReaderTest, RefusesToGuessTheEmbeddingField) {

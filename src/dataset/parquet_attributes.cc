@@ -1,9 +1,12 @@
 #include "dataset/parquet_attributes.h"
 
+#include <bit>
 #include <utility>
+#include <vector>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/time/time.h>
 #include <arrow/array.h>
 #include <arrow/scalar.h>
 #include <arrow/type_traits.h>
@@ -21,14 +24,51 @@ auto GetCellValue(const ArrowCell& cell) {
 }
 
 // For the integer and decimal types that are too rare for a case of their own.
-absl::StatusOr<std::string> DecodeIntegerText(const ArrowCell& cell) {
+absl::StatusOr<std::string> DecodeNumberText(const ArrowCell& cell) {
   ASSIGN_OR_RETURN(const auto scalar, FromArrow(cell.array->GetScalar(cell.index)));
   const std::string text = scalar->ToString();
+  const bool has_fraction = arrow::is_decimal(scalar->type->id()) &&
+                            static_cast<const arrow::DecimalType&>(*scalar->type).scale() > 0;
+  if (double value = 0; has_fraction && absl::SimpleAtod(text, &value)) return MakeFloatKey(value);
   if (int64_t value = 0; absl::SimpleAtoi(text, &value)) return MakeIntegerKey(value);
   return absl::InvalidArgumentError(absl::StrCat(text, " is not a signed 64-bit integer"));
 }
 
+// Rounds down to microseconds, and saturates.
+std::string DecodeTimestamp(const ArrowCell& cell) {
+  constexpr absl::Duration kUnits[] = {absl::Seconds(1), absl::Milliseconds(1),
+                                       absl::Microseconds(1), absl::Nanoseconds(1)};
+  const auto unit = static_cast<const arrow::TimestampType&>(*cell.array->type()).unit();
+  const absl::Time time =
+      absl::UnixEpoch() + kUnits[unit] * GetCellValue<arrow::TimestampArray>(cell);
+  return MakeIntegerKey(absl::ToUnixMicros(time), KeyType::kTimestamp);
+}
+
+absl::StatusOr<std::string> DecodeList(const ListRow& list) {
+  std::vector<std::string> elements(list.length);
+  for (int64_t i = 0; i < list.length; ++i) {
+    ASSIGN_OR_RETURN(elements[i], DecodeAttributeKey({list.values, list.offset + i}));
+  }
+  return MakeListKey(elements);
+}
+
 }  // namespace
+
+ListRow GetListRow(const arrow::Array& lists, int64_t row) {
+  const auto get_row = [row](const auto& typed_lists) {
+    return ListRow{typed_lists.values().get(), typed_lists.value_offset(row),
+                   typed_lists.value_length(row)};
+  };
+  switch (lists.type_id()) {
+    case arrow::Type::LIST:
+    case arrow::Type::MAP:
+      return get_row(static_cast<const arrow::ListArray&>(lists));
+    case arrow::Type::LARGE_LIST:
+      return get_row(static_cast<const arrow::LargeListArray&>(lists));
+    default:
+      return get_row(static_cast<const arrow::FixedSizeListArray&>(lists));
+  }
+}
 
 absl::StatusOr<std::string> DecodeAttributeKey(const ArrowCell& cell) {
   if (cell.array->IsNull(cell.index)) return std::string();
@@ -51,14 +91,24 @@ absl::StatusOr<std::string> DecodeAttributeKey(const ArrowCell& cell) {
     case arrow::Type::INT64:
       return MakeIntegerKey(GetCellValue<arrow::Int64Array>(cell));
     case arrow::Type::FLOAT:
-      return MakeNumberKey(GetCellValue<arrow::FloatArray>(cell));
+      return MakeFloatKey(GetCellValue<arrow::FloatArray>(cell));
     case arrow::Type::DOUBLE:
-      return MakeNumberKey(GetCellValue<arrow::DoubleArray>(cell));
+      return MakeFloatKey(GetCellValue<arrow::DoubleArray>(cell));
+    case arrow::Type::HALF_FLOAT:
+      return MakeFloatKey(std::bit_cast<_Float16>(GetCellValue<arrow::HalfFloatArray>(cell)));
+    case arrow::Type::DATE32:
+      return MakeIntegerKey(GetCellValue<arrow::Date32Array>(cell), KeyType::kDate);
+    case arrow::Type::TIMESTAMP:
+      return DecodeTimestamp(cell);
+    case arrow::Type::LIST:
+    case arrow::Type::LARGE_LIST:
+    case arrow::Type::FIXED_SIZE_LIST:
+      return DecodeList(GetListRow(*cell.array, cell.index));
     default:
-      if (arrow::is_integer(type) || arrow::is_decimal(type)) return DecodeIntegerText(cell);
+      if (arrow::is_integer(type) || arrow::is_decimal(type)) return DecodeNumberText(cell);
       return absl::InvalidArgumentError(
           absl::StrCat("the type is ", cell.array->type()->ToString(),
-                       "; expected a string, an integer or a boolean"));
+                       "; expected a string, a number, a boolean, a date, a timestamp or a list"));
   }
 }
 

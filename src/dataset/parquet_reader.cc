@@ -65,29 +65,6 @@ bool ContainsList(const std::shared_ptr<arrow::DataType>& type,
   });
 }
 
-// One row of a list array: `length` values from index `offset` of `values`.
-struct ListRow {
-  const arrow::Array* values;
-  int64_t offset;
-  int64_t length;
-};
-
-ListRow GetListRow(const arrow::Array& lists, int64_t row) {
-  const auto get_row = [row](const auto& typed_lists) {
-    return ListRow{typed_lists.values().get(), typed_lists.value_offset(row),
-                   typed_lists.value_length(row)};
-  };
-  switch (lists.type_id()) {
-    case arrow::Type::LIST:
-    case arrow::Type::MAP:
-      return get_row(static_cast<const arrow::ListArray&>(lists));
-    case arrow::Type::LARGE_LIST:
-      return get_row(static_cast<const arrow::LargeListArray&>(lists));
-    default:
-      return get_row(static_cast<const arrow::FixedSizeListArray&>(lists));
-  }
-}
-
 // The size of the longest list of numbers at any depth of `cell`, ignoring those over `max_size`.
 int64_t GetMaxNumberListSize(const ArrowCell& cell, int64_t max_size) {
   const arrow::Array& array = GetStorageArray(cell.array);
@@ -281,7 +258,7 @@ class ParquetReader final : public VectorReader {
   // ones, as those of colors and category ids are.
   absl::Status CheckOtherColumns(const VectorReaderOptions& options) const {
     std::vector<ColumnDescription> columns = DescribeColumns();
-    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column, options.is_query_log).ok()) {
+    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column, options).ok()) {
       return absl::OkStatus();
     }
     for (size_t i = 0; i < table_.fields().size(); ++i) {
@@ -295,7 +272,7 @@ class ParquetReader final : public VectorReader {
       ASSIGN_OR_RETURN(const std::set<size_t> sizes, SampleListSizes(i, options));
       columns[i].contains_vector = !sizes.empty() && *sizes.begin() >= schema_.dimension;
     }
-    return CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column, options.is_query_log);
+    return CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column, options);
   }
 
   absl::Status CheckNoOtherVectors(const VectorReaderOptions& options) const {

@@ -169,6 +169,8 @@ absl::Status ParquetTable::Open(const ByteSource& source, int64_t max_decoder_by
   file_properties.set_page_checksum_verification(true);
   parquet::ArrowReaderProperties arrow_properties;
   arrow_properties.set_pre_buffer(false);
+  // Spark writes such timestamps. In nanoseconds, those after the year 2262 would overflow.
+  arrow_properties.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
   arrow_properties.set_batch_size(kDecodeBatchRowCount);
   std::shared_ptr<parquet::FileMetaData> footer;
   const auto open_file = [&] {

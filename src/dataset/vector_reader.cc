@@ -8,6 +8,7 @@
 
 #include "dataset/format_reader.h"
 #include "dataset/input_selection.h"
+#include "index/attributes/key_conversion.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -45,7 +46,8 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& 
   return OpenDenseReader(source, format);
 }
 
-// Adds what is common to all formats: canonical vectors, and the file's path in every error.
+// Adds what is common to all formats: canonical vectors, attribute types, and the file's path in
+// every error.
 class CanonicalizingReader final : public VectorReader {
  public:
   CanonicalizingReader(std::unique_ptr<VectorReader> reader, std::string path,
@@ -53,7 +55,14 @@ class CanonicalizingReader final : public VectorReader {
       : reader_(std::move(reader)),
         path_(std::move(path)),
         metric_(options.metric),
-        accepts_invalid_vectors_(options.accepts_invalid_vectors) {}
+        accepts_invalid_vectors_(options.accepts_invalid_vectors) {
+    if (options.attribute_types.empty()) return;
+    for (const std::string& name : options.attribute_columns) {
+      const auto entry = options.attribute_types.find(name);
+      attribute_types_.push_back(entry != options.attribute_types.end() ? entry->second
+                                                                        : KeyType::kNull);
+    }
+  }
 
   const VectorSchema& schema() const override { return reader_->schema(); }
 
@@ -76,13 +85,30 @@ class CanonicalizingReader final : public VectorReader {
           range.first_row + row,
           absl::StrFormat("%s%s", was_narrowed ? "converted to float32, " : "", status.message()));
     }
+    if (attribute_types_.empty()) return batch;
+    for (std::string& tuple : batch.attribute_tuples) tuple = ConvertTuple(tuple);
     return batch;
+  }
+
+  std::string ConvertTuple(std::string_view tuple) const {
+    std::string result;
+    for (const KeyType type : attribute_types_) {
+      const std::string_view key = ConsumeKey(tuple);
+      if (type == KeyType::kNull || HasType(key, type)) {
+        AppendKey(key, result).IgnoreError();
+      } else {
+        AppendKey(ConvertKey(key, type).value_or(std::string(key)), result).IgnoreError();
+      }
+    }
+    return result;
   }
 
   const std::unique_ptr<VectorReader> reader_;
   const std::string path_;
   const Metric metric_;
   const bool accepts_invalid_vectors_;
+  // By attribute, or empty. kNull keeps the types of the file.
+  std::vector<KeyType> attribute_types_;
 };
 
 absl::Status AppendBatch(VectorBatch batch, VectorBatch& result) {

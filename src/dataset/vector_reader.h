@@ -12,6 +12,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -23,6 +24,7 @@
 
 #include "dataset/id_value.h"
 #include "dataset/input_file.h"
+#include "index/attributes/attribute_tuple.h"
 #include "index/metric.h"
 #include "util/matrix.h"
 
@@ -54,6 +56,9 @@ struct VectorReaderOptions {
   bool ignores_vectors = false;
   // Parquet and JSON Lines. A field that a JSON row lacks is null.
   std::vector<std::string> attribute_columns;
+  // By name: the type that an attribute's values get where ConvertKey allows it. Neither these
+  // columns nor `attribute_columns` are taken for the embeddings.
+  std::map<std::string, KeyType> attribute_types;
   // The attributes whose partition directories hold strings, even where a value reads as a number.
   std::vector<std::string> string_partition_columns;
   // Those whose directories hold integers, even with leading zeros.

@@ -26,6 +26,7 @@ VectorReaderOptions CreateReaderOptions(const WriteInputOptions& options) {
                              .ignores_ids = options.ids_file || options.first_row_id,
                              .ignores_vectors = options.dimension == 0};
   for (const auto& [name, type_name] : options.attributes) {
+    result.attribute_types[name] = ParseTypeName(type_name);
     if (type_name == "string") result.string_partition_columns.push_back(name);
     if (type_name == "integer") result.integer_partition_columns.push_back(name);
   }
@@ -155,6 +156,14 @@ absl::StatusOr<VectorBatch> WriteInput::ReadRows(size_t max_row_count) {
   return rows;
 }
 
+size_t WriteInput::CountMaxValuesPerRow() const {
+  size_t count = 0;
+  for (const auto& [name, type_name] : options_.attributes) {
+    count += IsListType(ParseTypeName(type_name)) ? kMaxAttributeListSize : 1;
+  }
+  return count;
+}
+
 void WriteInput::SeekToStart() {
   file_index_ = range_index_ = range_offset_ = 0;
   reader_ = nullptr;
@@ -214,7 +223,7 @@ absl::StatusOr<std::string> WriteInput::ExpandTuple(const File& file,
       key = ConsumeKey(tuple);
       columns = columns.subspan(1);
     }
-    if (!key.empty() && GetKeyTypeName(key) != type_name) {
+    if (!HasType(key, ParseTypeName(type_name))) {
       return absl::InvalidArgumentError(
           absl::StrFormat("attribute '%s' has type %s, but in the index it has type %s", name,
                           GetKeyTypeName(key), type_name));

@@ -48,6 +48,8 @@ class WriteInput {
   uint64_t row_count() const { return row_count_; }
   // The columns of each attribute tuple. With vectors, one that a file lacks is null.
   const std::vector<std::string>& attribute_names() const { return attribute_names_; }
+  // Counts each element of a list.
+  size_t CountMaxValuesPerRow() const;
 
   // Returns the next `max_row_count` rows, or all that are left. Vectors are valid for the metric,
   // and have the values of the file.

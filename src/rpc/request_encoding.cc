@@ -15,7 +15,7 @@ using google::protobuf::internal::WireFormat;
 using google::protobuf::internal::WireFormatLite;
 
 // A nested message or a string takes 2 bytes when serialized and up to 100 when parsed. The largest
-// valid filter has 8,321 such elements.
+// valid filter has under 10,000 such elements.
 constexpr size_t kMaxElementCount = 32768;
 // A longer string expands less than fivefold, and is not counted.
 constexpr uint32_t kMaxCountedStringBytes = 8;

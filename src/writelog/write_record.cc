@@ -8,21 +8,17 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "index/attributes/attribute_tuple.h"
+#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/key_conversion.h"
 #include "index/types.h"
 
 namespace flashvec {
 namespace {
 
-bool IsWellFormedKey(std::string_view key) {
-  if (key.empty() || key == MakeBooleanKey(false) || key == MakeBooleanKey(true)) return true;
-  return IsIntegerKey(key) ? key.size() == 1 + sizeof(int64_t) : key.starts_with(MakeStringKey(""));
-}
-
 bool HasWellFormedKeys(std::string_view tuples, size_t key_count) {
   for (; key_count > 0; --key_count) {
-    if (tuples.empty() || static_cast<uint8_t>(tuples.front()) >= tuples.size()) return false;
-    if (!IsWellFormedKey(ConsumeKey(tuples))) return false;
+    const std::optional<std::string_view> key = TryConsumeKey(tuples);
+    if (!key || !IsWellFormedKey(*key)) return false;
   }
   return tuples.empty();
 }
@@ -42,8 +38,12 @@ std::vector<std::optional<size_t>> MatchColumns(const pb::WriteRecord& record,
   return positions;
 }
 
-bool HasType(std::string_view key, std::string_view type_name) {
-  return !key.empty() && (type_name.empty() || GetKeyTypeName(key) == type_name);
+void AppendKeyOfType(std::string_view key, KeyType type, std::string& tuples) {
+  if (type == KeyType::kNull || HasType(key, type)) {
+    AppendKey(key, tuples).IgnoreError();
+  } else {
+    AppendKey(ConvertKey(key, type).value_or(""), tuples).IgnoreError();
+  }
 }
 
 }  // namespace
@@ -52,7 +52,8 @@ WriteSchema GetWriteSchema(const pb::VersionManifest& manifest) {
   WriteSchema schema = {manifest.model_tag(), manifest.metric(), manifest.dimension()};
   for (const pb::AttributeColumn& column : manifest.codec().attributes()) {
     schema.attributes.push_back(
-        {column.name(), column.keys().empty() ? "" : std::string(GetKeyTypeName(column.keys(0)))});
+        {column.name(),
+         column.keys().empty() ? "" : std::string(GetTypeName(GetColumnType(column)))});
   }
   return schema;
 }
@@ -70,6 +71,10 @@ ProjectedWrite ProjectRecord(const pb::WriteRecord& record, const WriteSchema& s
   write.has_signed_ids = is_upsert && record.has_signed_ids();
   write.ids.reserve(record.ids_size());
   if (is_upsert) write.vectors.reserve(record.vectors_size());
+  std::vector<KeyType> types(write.columns.size());
+  std::ranges::transform(write.columns, types.begin(), [&schema](uint32_t column) {
+    return ParseTypeName(schema.attributes[column].type_name);
+  });
   std::string_view tuples = record.attribute_tuples();
   std::vector<std::string_view> keys(record.attribute_names_size());
   for (size_t row = 0; std::cmp_less(row, record.ids_size()); ++row) {
@@ -83,8 +88,7 @@ ProjectedWrite ProjectRecord(const pb::WriteRecord& record, const WriteSchema& s
     write.ids.push_back(record.ids(static_cast<int>(row)));
     for (size_t i = 0; i < positions.size(); ++i) {
       const std::string_view key = positions[i] ? keys[*positions[i]] : std::string_view();
-      const bool has_type = HasType(key, schema.attributes[write.columns[i]].type_name);
-      AppendKey(has_type ? key : std::string_view(), write.tuples).IgnoreError();
+      AppendKeyOfType(key, types[i], write.tuples);
     }
   }
   return write;

@@ -12,7 +12,8 @@
 #include <absl/strings/str_join.h>
 
 #include "index/attributes/attribute_dictionary.h"
-#include "index/attributes/attribute_tuple.h"
+#include "index/attributes/attribute_values.h"
+#include "index/attributes/key_conversion.h"
 #include "index/metric.h"
 #include "rpc/write_limits.h"
 #include "util/hash.h"
@@ -87,71 +88,42 @@ absl::Status CheckVectors(const v1::WriteRequest& request, const pb::VersionMani
   return absl::OkStatus();
 }
 
-absl::Status CheckSizes(const v1::AttributeValues& values, int row_count) {
-  const int value_count =
-      std::max({values.bool_values_size(), values.int_values_size(), values.string_sizes_size()});
-  if (values.bool_values_size() + values.int_values_size() + values.string_sizes_size() >
-      value_count) {
-    return FormatError("attribute '%s' has values of several types", values.name());
-  }
-  if (!values.is_null().empty() && values.is_null_size() != row_count) {
-    return FormatError("is_null of attribute '%s' has %d values for %d ids", values.name(),
-                       values.is_null_size(), row_count);
-  }
-  const bool is_all_null = std::ranges::count(values.is_null(), true) == row_count;
-  if (value_count != row_count && (value_count > 0 || !is_all_null)) {
-    return FormatError("attribute '%s' has %d values for %d ids", values.name(), value_count,
-                       row_count);
-  }
-  const uint64_t string_bytes =
-      std::accumulate(values.string_sizes().begin(), values.string_sizes().end(), uint64_t{0});
-  if (string_bytes == values.string_data().size()) return absl::OkStatus();
-  return FormatError("string_data of attribute '%s' has %d bytes; string_sizes adds up to %d",
-                     values.name(), values.string_data().size(), string_bytes);
-}
-
 // Converts the values of one attribute to keys, row by row.
 class ColumnEncoder {
  public:
-  // `values` has passed CheckSizes, or is null for an omitted attribute.
+  // `values` has passed CheckAttributeSizes, or is null for an omitted attribute.
   ColumnEncoder(const pb::AttributeColumn& column, const v1::AttributeValues* values)
-      : column_(column), values_(values) {}
+      : column_(column),
+        type_(GetColumnType(column)),
+        reader_(values != nullptr ? *values : v1::AttributeValues::default_instance()) {}
 
-  absl::Status AppendNextKey(int row, std::string& tuples) {
-    const std::string key = ReadKey(row);
-    RETURN_IF_ERROR(AppendKey(key, tuples));
-    if (key.empty()) return absl::OkStatus();
-    const std::string& min_key = column_.keys(0);
-    if (GetKeyTypeName(key) != GetKeyTypeName(min_key)) {
-      return FormatError("the value has type %s; the index has type %s", GetKeyTypeName(key),
-                         GetKeyTypeName(min_key));
+  absl::Status AppendNextKey(std::string& tuples) {
+    ASSIGN_OR_RETURN(std::string key, reader_.ReadNextKey());
+    if (!HasType(key, type_)) {
+      ASSIGN_OR_RETURN(key, ConvertKey(key, type_));
     }
-    if (!values_->string_sizes().empty()) return CheckStringKey(key);
-    // A column that spanned all 64-bit integers would have no code for null.
-    if (!IsIntegerKey(key)) return absl::OkStatus();
-    const int64_t reserved_value = DecodeIntegerKey(min_key) == INT64_MIN ? INT64_MAX : INT64_MIN;
-    if (values_->int_values(row) != reserved_value) return absl::OkStatus();
-    return FormatError("the value %d is reserved", reserved_value);
+    absl::Status status = AppendKey(key, tuples);
+    VisitScalarKeys(key, [&](std::string_view each) { status.Update(CheckScalarKey(each)); });
+    return status;
   }
 
  private:
-  std::string ReadKey(int row) {
-    if (values_ == nullptr) return "";
-    std::string_view text;
-    if (!values_->string_sizes().empty()) {
-      text = std::string_view(values_->string_data()).substr(offset_, values_->string_sizes(row));
-      offset_ += text.size();
-    }
-    if (!values_->is_null().empty() && values_->is_null(row)) return "";
-    if (!values_->bool_values().empty()) return MakeBooleanKey(values_->bool_values(row));
-    if (!values_->int_values().empty()) return MakeIntegerKey(values_->int_values(row));
-    return MakeStringKey(text);
+  absl::Status CheckScalarKey(std::string_view key) {
+    if (GetKeyType(key) == KeyType::kString) return CheckStringKey(key);
+    if (!IsNumericType(GetKeyType(key))) return absl::OkStatus();
+    // A column that spanned all 64-bit integers would have no code for null.
+    const int64_t reserved_value =
+        DecodeIntegerKey(column_.keys(0)) == INT64_MIN ? INT64_MAX : INT64_MIN;
+    if (DecodeIntegerKey(key) != reserved_value) return absl::OkStatus();
+    return FormatError("the value %d is reserved", reserved_value);
   }
 
-  absl::Status CheckStringKey(const std::string& key) {
-    if (std::ranges::binary_search(column_.keys(), key)) return absl::OkStatus();
+  absl::Status CheckStringKey(std::string_view key) {
+    if (std::binary_search(column_.keys().begin(), column_.keys().end(), key)) {
+      return absl::OkStatus();
+    }
     if (!IsValidUtf8(key)) return FormatError("the string is not valid UTF-8");
-    new_strings_.insert(key);
+    new_strings_.emplace(key);
     if (column_.keys_size() + new_strings_.size() <= kMaxDictionarySize) return absl::OkStatus();
     return FormatError(
         "the attribute would have more than %d distinct strings; map them to integers",
@@ -159,9 +131,8 @@ class ColumnEncoder {
   }
 
   const pb::AttributeColumn& column_;
-  const v1::AttributeValues* const values_;
-  // In `values_->string_data()`.
-  size_t offset_ = 0;
+  const KeyType type_;
+  AttributeValueReader reader_;
   absl::flat_hash_set<std::string> new_strings_;
 };
 
@@ -178,7 +149,7 @@ absl::Status EncodeAttributes(const v1::WriteRequest& request, const AttributeCo
     if (std::exchange(values_by_column[column - columns.begin()], &values) != nullptr) {
       return FormatError("attribute '%s' is repeated", values.name());
     }
-    RETURN_IF_ERROR(CheckSizes(values, request.ids_size()));
+    RETURN_IF_ERROR(CheckAttributeSizes(values, request.ids_size()));
   }
   std::vector<ColumnEncoder> encoders;
   for (int i = 0; i < columns.size(); ++i) {
@@ -188,8 +159,7 @@ absl::Status EncodeAttributes(const v1::WriteRequest& request, const AttributeCo
   }
   for (int row = 0; row < request.ids_size(); ++row) {
     for (int i = 0; i < record.attribute_names_size(); ++i) {
-      const absl::Status status =
-          encoders[i].AppendNextKey(row, *record.mutable_attribute_tuples());
+      const absl::Status status = encoders[i].AppendNextKey(*record.mutable_attribute_tuples());
       if (status.ok()) continue;
       return FormatError("row %d, attribute '%s': %s", row, record.attribute_names(i),
                          status.message());

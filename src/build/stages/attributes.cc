@@ -6,11 +6,12 @@
 
 #include <absl/strings/str_format.h>
 
+#include "build/stages/input_attributes.h"
 #include "build/stages/merge_writes.h"
 #include "build/task/task_limits.h"
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/group_summary.h"
-#include "index/encoding/packed_ids.h"
+#include "index/encoding/attribute_layout.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -20,15 +21,19 @@ constexpr size_t kQuantileCount = 128;
 // The sample and every codec that the train task tries hold the values; 11 copies were measured.
 constexpr uint64_t kDictionaryCopyCount = 12;
 
-// `codes` are [row, column].
+// `codes` are those of a random sample of rows.
 void SetQuantiles(std::span<const uint64_t> codes, AttributeColumns& columns) {
-  for (int column = 0; column < columns.size() && !codes.empty(); ++column) {
-    std::vector<uint64_t> sorted_codes;
-    for (size_t i = column; i < codes.size(); i += columns.size()) sorted_codes.push_back(codes[i]);
-    std::ranges::sort(sorted_codes);
+  const size_t codes_per_row = CountCodesPerRow(columns);
+  for (int index = 0; index < columns.size() && !codes.empty(); ++index) {
+    pb::AttributeColumn& column = columns[index];
+    std::vector<std::span<const uint64_t>> rows;
+    for (size_t i = GetFirstCodeIndex(columns, index); i < codes.size(); i += codes_per_row) {
+      rows.push_back(codes.subspan(i, 1 + column.list_values().slot_count()));
+    }
+    std::ranges::sort(rows, std::ranges::lexicographical_compare);
     for (size_t i = 0; i < kQuantileCount; ++i) {
-      columns[column].add_quantiles(
-          sorted_codes[(2 * i + 1) * sorted_codes.size() / (2 * kQuantileCount)]);
+      const auto row = rows[(2 * i + 1) * rows.size() / (2 * kQuantileCount)];
+      column.mutable_quantiles()->Add(row.begin(), row.end());
     }
   }
 }
@@ -72,27 +77,28 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
   };
   RETURN_IF_ERROR(context.ReadBlobs(context.blobs().Find(pb::BLOB_ATTRIBUTE_KEYS), import_keys));
   AttributeColumns columns;
-  size_t bit_count = 0;
+  ASSIGN_OR_RETURN(const auto declared_types, ParseAttributeTypes(context.spec().input_options()));
   uint64_t dictionary_bytes = 0;
   for (DictionaryBuilder& builder : builders_) {
     // A column keeps its type if writes have removed all of its values.
-    if (builder.empty() && columns.size() < context.layout().attribute_type_keys_size()) {
-      RETURN_IF_ERROR(builder.AddKey(context.layout().attribute_type_keys(columns.size())));
+    if (columns.size() < context.layout().attribute_type_keys_size()) {
+      RETURN_IF_ERROR(builder.AddTypeKey(context.layout().attribute_type_keys(columns.size())));
     }
     pb::AttributeColumn& column = *columns.Add();
     ASSIGN_OR_RETURN(column, builder.BuildColumn());
-    bit_count += GetIdWidth(column.max_code());
+    if (const auto type = declared_types.find(column.name());
+        type != declared_types.end() && type->second != GetColumnType(column)) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "attribute '%s' has %s values that do not convert to the type %s of --attribute-types",
+          column.name(), GetTypeName(GetColumnType(column)), GetTypeName(type->second)));
+    }
     dictionary_bytes += column.ByteSizeLong();
   }
   RETURN_IF_ERROR(RequireWorkerMemory(context.spec(), /*thread_count=*/1,
                                       kDictionaryCopyCount * dictionary_bytes,
                                       "the distinct values of --attribute-columns"));
   SetQuantiles(EncodeAttributes(columns, context.GetVectorFormat(), sample), columns);
-  if (bit_count <= kMaxAttributeBitCount || MayHaveWrittenValues(context.spec())) return columns;
-  return absl::InvalidArgumentError(
-      absl::StrFormat("the codes of --attribute-columns need %d bits for each row; the limit is "
-                      "%d. Omit a column, or round its values",
-                      bit_count, kMaxAttributeBitCount));
+  return columns;
 }
 
 std::vector<uint64_t> EncodeAttributes(const AttributeColumns& columns, const InputBatch& batch) {
@@ -138,8 +144,8 @@ VectorBatch SelectEligibleRows(const InputBatch& batch, std::span<const uint64_t
                                absl::FunctionRef<bool(uint64_t)> is_denied) {
   VectorBatch rows{Matrix(0, batch.canonical_vectors.dimension())};
   for (size_t row = 0; row < batch.ids.size(); ++row) {
-    const size_t column_count = codes.size() / batch.ids.size();
-    if (!filter.MatchesRow(codes.subspan(row * column_count, column_count))) continue;
+    const size_t codes_per_row = codes.size() / batch.ids.size();
+    if (!filter.MatchesRow(codes.subspan(row * codes_per_row, codes_per_row))) continue;
     if (is_denied(batch.ids[row])) continue;
     rows.vectors.AppendRow(batch.canonical_vectors.row(row));
     rows.ids.push_back(batch.ids[row]);

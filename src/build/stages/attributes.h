@@ -34,7 +34,7 @@ class AttributeCollector {
   std::vector<DictionaryBuilder> builders_;
 };
 
-// Both return the codes as [row, column].
+// Both return the codes of AppendAttributeCodes for each row.
 std::vector<uint64_t> EncodeAttributes(const AttributeColumns& columns, const InputBatch& batch);
 std::vector<uint64_t> EncodeAttributes(const AttributeColumns& columns, const VectorFormat& format,
                                        const VectorRecords& records);

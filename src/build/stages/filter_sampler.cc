@@ -6,6 +6,7 @@
 #include <numbers>
 #include <numeric>
 
+#include "index/attributes/key_conversion.h"
 #include "index/query/filter_model.h"
 #include "util/hash.h"
 #include "util/portable_math.h"
@@ -32,7 +33,10 @@ void KeyTable::AppendRow(std::string_view tuple) {
 bool KeyTable::MatchesRow(const pb::SampledFilter& filter, size_t row) const {
   return std::ranges::all_of(filter.ranges(), [&](const pb::KeyRange& range) {
     const std::string_view key = columns_[range.column()][row];
-    return !key.empty() && key >= range.min_key() && key <= range.max_key();
+    const auto is_in_range = [&range](std::string_view scalar_key) {
+      return !IsKeyLess(scalar_key, range.min_key()) && !IsKeyLess(range.max_key(), scalar_key);
+    };
+    return IsListKey(key) ? HasElement(key, is_in_range) : !key.empty() && is_in_range(key);
   });
 }
 
@@ -56,8 +60,11 @@ double ChooseFilterShare(uint32_t min_k, uint64_t vector_count, uint32_t filter_
 FilterSampler::FilterSampler(const KeyTable& table)
     : table_(table), sorted_keys_(table.column_count()) {
   for (size_t column = 0; column < table.column_count(); ++column) {
-    std::ranges::remove_copy(table.column(column), std::back_inserter(sorted_keys_[column]), "");
-    std::ranges::sort(sorted_keys_[column]);
+    std::vector<std::string_view>& keys = sorted_keys_[column];
+    for (const std::string_view key : table.column(column)) {
+      VisitScalarKeys(key, [&keys](std::string_view scalar_key) { keys.push_back(scalar_key); });
+    }
+    std::ranges::stable_sort(keys, IsKeyLess);
   }
 }
 
@@ -101,8 +108,8 @@ double FilterSampler::AddRange(size_t column, double share, uint64_t seed,
     if (seed % kRangesPerOpenRange < 2) start = seed % kRangesPerOpenRange * last_start;
     const std::string_view min_key = keys[start];
     const std::string_view max_key = keys[start + size - 1];
-    const ptrdiff_t count =
-        std::ranges::upper_bound(keys, max_key) - std::ranges::lower_bound(keys, min_key);
+    const ptrdiff_t count = std::ranges::upper_bound(keys, max_key, IsKeyLess) -
+                            std::ranges::lower_bound(keys, min_key, IsKeyLess);
     if (count < best_count) {
       best_count = count;
       range.set_min_key(min_key);
@@ -111,7 +118,7 @@ double FilterSampler::AddRange(size_t column, double share, uint64_t seed,
     // Otherwise only the rarest value would stand for all that exceed the share.
     if (CombineHashes(seed, attempt) % 4 == 0) break;
   }
-  return static_cast<double>(best_count) / table_.row_count();
+  return std::min(1.0, static_cast<double>(best_count) / table_.row_count());
 }
 
 CodeFilter CompileSampledFilter(const AttributeColumns& columns, const pb::SampledFilter& filter) {

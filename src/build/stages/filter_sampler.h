@@ -49,7 +49,7 @@ class FilterSampler {
   double AddRange(size_t column, double share, uint64_t seed, pb::SampledFilter& filter) const;
 
   const KeyTable& table_;
-  // For each column, without nulls.
+  // For each column, its values or the elements of its lists.
   std::vector<std::vector<std::string_view>> sorted_keys_;
 };
 

@@ -104,4 +104,23 @@ absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_b
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::map<std::string, KeyType>> ParseAttributeTypes(
+    const v1::InputOptions& options) {
+  std::map<std::string, KeyType> types;
+  for (const std::string& text : options.attribute_types()) {
+    const size_t separator = text.rfind('=');
+    const std::string name = text.substr(0, separator);
+    const KeyType type = ParseTypeName(text.substr(separator + 1));
+    if (type == KeyType::kNull || type == KeyType::kEmptyList ||
+        std::ranges::count(options.attribute_columns(), name) == 0 ||
+        !types.emplace(name, type).second) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "attribute_types has '", text,
+          "'; expected NAME=TYPE, once for any of attribute_columns, with a type such as float, "
+          "date or timestamp"));
+    }
+  }
+  return types;
+}
+
 }  // namespace flashvec

@@ -3,12 +3,15 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include "flashvec/internal/snapshot.pb.h"
+#include "flashvec/v1/input.pb.h"
+#include "index/attributes/attribute_tuple.h"
 #include "storage/objects/object_store.h"
 
 namespace flashvec {
@@ -18,5 +21,8 @@ namespace flashvec {
 absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,
                                            pb::Snapshot& snapshot,
                                            std::vector<std::string>& warnings);
+
+// Returns the types that `options` declares, by attribute, or INVALID_ARGUMENT.
+absl::StatusOr<std::map<std::string, KeyType>> ParseAttributeTypes(const v1::InputOptions& options);
 
 }  // namespace flashvec

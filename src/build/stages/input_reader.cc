@@ -15,6 +15,11 @@ VectorReaderOptions MakeReaderOptions(const pb::Snapshot& snapshot) {
   const auto& integer_columns = snapshot.integer_partition_columns();
   // A snapshot of release 0.2.0 lacks `ignores_id_column`.
   const bool ignores_ids = snapshot.ignores_id_column() || snapshot.has_ids_file();
+  std::map<std::string, KeyType> attribute_types;
+  for (int i = 0; i < attributes.size() && i < std::ssize(snapshot.attribute_types()); ++i) {
+    const auto type = static_cast<KeyType>(snapshot.attribute_types()[i]);
+    if (type != KeyType::kNull) attribute_types[attributes[i]] = type;
+  }
   // kL2 leaves the values as they are stored.
   return {.metric = kL2,
           .embedding_column = snapshot.embedding_column(),
@@ -23,6 +28,7 @@ VectorReaderOptions MakeReaderOptions(const pb::Snapshot& snapshot) {
           .is_query_log = snapshot.is_query_log(),
           .ignores_ids = ignores_ids,
           .attribute_columns = {attributes.begin(), attributes.end()},
+          .attribute_types = std::move(attribute_types),
           .string_partition_columns = {string_columns.begin(), string_columns.end()},
           .integer_partition_columns = {integer_columns.begin(), integer_columns.end()},
           .accepts_ambiguous_columns = snapshot.accepts_ambiguous_columns()};

@@ -19,7 +19,7 @@
 #include "build/task/task_limits.h"
 #include "build/verification/multiset_digest.h"
 #include "build/writes/write_overlay.h"
-#include "index/attributes/attribute_tuple.h"
+#include "index/attributes/key_conversion.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
@@ -57,12 +57,16 @@ bool CanRepresent(ElementType type, float value) {
   }
 }
 
-// Replaces each null among `type_keys` by its counterpart in `tuple`.
+// Keeps the key whose type represents both, as DictionaryBuilder does.
+void MergeTypeKey(std::string_view key, std::string& type_key) {
+  if (!IsSubtype(GetKeyType(key), GetKeyType(type_key))) type_key = key;
+}
+
 void CollectTypeKeys(std::string_view tuple,
                      google::protobuf::RepeatedPtrField<std::string>& type_keys) {
   for (std::string& type_key : type_keys) {
     const std::string_view key = ConsumeKey(tuple);
-    if (type_key.empty()) type_key = key;
+    MergeTypeKey(key, type_key);
   }
 }
 
@@ -73,12 +77,12 @@ std::pair<std::string, uint32_t> ClearKeysOfOtherTypes(std::string_view tuple,
   std::string result;
   uint32_t cleared_mask = 0;
   for (int column = 0; column < layout.attribute_type_keys_size(); ++column) {
-    const std::string& type_key = layout.attribute_type_keys(column);
+    const KeyType type = GetKeyType(layout.attribute_type_keys(column));
     const std::string_view key = ConsumeKey(tuple);
-    const bool has_other_type =
-        !key.empty() && !type_key.empty() && GetKeyTypeName(key) != GetKeyTypeName(type_key);
-    AppendKey(has_other_type ? "" : key, result).IgnoreError();
-    if (has_other_type) cleared_mask |= 1U << column;
+    absl::StatusOr<std::string> converted_key = ConvertKey(key, type);
+    if (!converted_key.ok() && IsSubtype(type, GetKeyType(key))) converted_key = std::string(key);
+    AppendKey(converted_key.value_or(""), result).IgnoreError();
+    if (!converted_key.ok()) cleared_mask |= 1U << column;
   }
   return {result, cleared_mask};
 }
@@ -373,7 +377,7 @@ absl::StatusOr<StagePlan> PlanMergeWritesStage(BuildHistory& history) {
     RETURN_IF_ERROR(
         RequireConsistentMessage(summary, type_keys.size() == layout.attribute_type_keys_size()));
     for (int column = 0; column < type_keys.size(); ++column) {
-      if (!type_keys[column].empty()) layout.set_attribute_type_keys(column, type_keys[column]);
+      MergeTypeKey(type_keys[column], *layout.mutable_attribute_type_keys(column));
     }
     if (summary.layout().element_type() != layout.element_type()) {
       merged.set_element_type(static_cast<uint32_t>(ElementType::kFloat32));

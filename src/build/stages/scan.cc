@@ -46,7 +46,7 @@ absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectS
   RETURN_IF_ERROR(CheckSnapshotUnchanged(snapshot, store));
   snapshot.set_has_signed_ids(base.has_signed_ids());
   for (const pb::AttributeColumn& column : base.codec().attributes()) {
-    layout.add_attribute_type_keys(column.keys(0));
+    layout.add_attribute_type_keys(MakeTypeKey(column));
   }
   if (snapshot.vector_count() == 0 && !MergesWrites(spec)) {
     return absl::FailedPreconditionError(absl::StrCat("version ", base.version(), " has no rows"));

@@ -26,7 +26,7 @@
 #include "dataset/id_reader.h"
 #include "dataset/pandas_index.h"
 #include "dataset/vector_reader.h"
-#include "index/attributes/attribute_tuple.h"
+#include "index/attributes/attribute_dictionary.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status.h"
@@ -126,11 +126,25 @@ absl::StatusOr<std::map<std::string, std::string_view>> ReadServedAttributeTypes
   if (IsMissingOrDamaged(manifest.status())) return types;
   RETURN_IF_ERROR(manifest.status());
   for (const pb::AttributeColumn& column : manifest->codec().attributes()) {
-    for (const std::string& key : column.keys()) {
-      if (!key.empty()) types[column.name()] = GetKeyTypeName(key);
-    }
+    types[column.name()] = GetTypeName(GetColumnType(column));
   }
   return types;
+}
+
+// JSON has no dates, and an export may write whole floats as integers or the reverse. So the served
+// types of numbers and times are kept.
+absl::Status ChooseAttributeTypes(const v1::InputOptions& options,
+                                  std::map<std::string, std::string_view> served_types,
+                                  pb::Snapshot& snapshot) {
+  ASSIGN_OR_RETURN(auto declared_types, ParseAttributeTypes(options));
+  for (const std::string& column : snapshot.attribute_columns()) {
+    KeyType type = ParseTypeName(served_types[column]);
+    if (declared_types.contains(column) || !IsNumericType(type)) {
+      type = declared_types[column];
+    }
+    snapshot.mutable_attribute_types()->push_back(static_cast<char>(type));
+  }
+  return absl::OkStatus();
 }
 
 // An attribute has one type, so month=10 is a string if month=01 is. Callers' filters have the
@@ -344,6 +358,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
                                                             : ListInputFiles(spec, store));
   RETURN_IF_ERROR(ClearAbsentInheritedColumns(spec, uris, store, snapshot));
   ASSIGN_OR_RETURN(auto served_types, ReadServedAttributeTypes(spec, store));
+  RETURN_IF_ERROR(ChooseAttributeTypes(options, served_types, snapshot));
   ChoosePartitionTypes(uris, std::move(served_types), snapshot, warnings);
   std::vector<InspectedFile> files(uris.size());
   const auto add_advice = [&](const absl::Status& status) {

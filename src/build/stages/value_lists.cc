@@ -103,10 +103,10 @@ void AppendGroup(const Codec& codec, uint32_t partition, MatrixView vectors,
 
 // False if every filter on it would match too many rows, as for a boolean that is true for half.
 bool CanUseValueLists(const pb::AttributeColumn& column) {
-  for (uint64_t code = 0; code < column.max_code(); ++code) {
-    if (EstimateRowShare(column, {.ranges = {{code, code + 1}}}) < kMaxValueListRowShare) {
-      return true;
-    }
+  if (IsListColumn(column)) return false;
+  for (uint64_t code = 1; code <= column.max_code(); ++code) {
+    const auto count = static_cast<double>(std::ranges::count(column.quantiles(), code));
+    if (count < kMaxValueListRowShare * column.quantiles_size()) return true;
   }
   return false;
 }
@@ -129,7 +129,7 @@ void ChooseValueLists(const pb::BuildSpec& spec, pb::Codec& codec) {
     ++column_count;
     if (column_count > kMaxValueListColumnCount) break;
     if (kCopiesPerValueListColumn * column_count > spare_copies) break;
-    column.set_lists_per_band(IsIntegerKey(column.keys(0)) ? kListsPerIntegerBand : 1);
+    column.set_lists_per_band(IsNumericType(GetColumnType(column)) ? kListsPerIntegerBand : 1);
   }
   if (std::ranges::any_of(codec.attributes(), HasValueLists)) {
     RaiseValueListPrecision(kAddedBitsPerDimension, codec);
@@ -143,10 +143,12 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
   const size_t capacity = codec.GetValueListCodec().list_capacity();
   for (int column = 0; column < columns.size(); ++column) {
     if (!HasValueLists(columns[column]) || layout.list_members.empty()) continue;
+    const size_t codes_per_row = CountCodesPerRow(columns);
+    const size_t first_index = GetFirstCodeIndex(columns, column);
     std::map<uint64_t, Rows> rows_by_code;
     for (const EntryProposal& entry : proposals) {
       if (!entry.is_primary) continue;
-      const uint64_t code = attribute_codes[size_t{entry.row} * columns.size() + column];
+      const uint64_t code = attribute_codes[entry.row * codes_per_row + first_index];
       // No filter matches a null, but a group must have a list.
       if (code > 0 || rows_by_code.empty()) rows_by_code[code].push_back(entry.row);
     }

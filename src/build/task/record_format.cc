@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "dataset/scalar_type.h"
+#include "index/attributes/attribute_tuple.h"
 
 namespace flashvec {
 namespace {
@@ -70,8 +71,7 @@ absl::StatusOr<std::string_view> ConsumeAttributeTuple(size_t column_count,
                                                        std::string_view& input) {
   const std::string_view start = input;
   for (size_t column = 0; column < column_count; ++column) {
-    ASSIGN_OR_RETURN(const uint8_t key_size, ConsumeValue<uint8_t>(input));
-    RETURN_IF_ERROR(ConsumeBytes(key_size, input).status());
+    if (!TryConsumeKey(input)) return MakeMalformedRecordError("truncated attribute tuple");
   }
   return start.substr(0, start.size() - input.size());
 }

@@ -76,7 +76,7 @@ absl::StatusOr<WriteLoad> CreateWriteLoad(const ClusterConnection& cluster,
       .model_tag = query.model_tag,
       .rows_per_second = arguments.rows_per_second,
       .rows_per_call = std::clamp<size_t>(
-          rows_per_call, 1, GetMaxRowsPerWrite(version.dimension(), version.attributes_size())),
+          rows_per_call, 1, GetMaxRowsPerWrite(version.dimension(), input.CountMaxValuesPerRow())),
       .input = std::move(input),
       .probe_vector = {probe_vector.begin(), probe_vector.end()}};
   ASSIGN_OR_RETURN(load.client, CreateWriteClient(cluster));

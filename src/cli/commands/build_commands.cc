@@ -205,6 +205,16 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
           "Parquet and JSON Lines: the comma-separated columns that filters may name, or \"\"")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--attribute-types",
+          [&request](const std::vector<std::string>& types) {
+            request.mutable_input_options()->mutable_attribute_types()->Add(types.begin(),
+                                                                            types.end());
+          },
+          "Converts attributes, as in day=date,created=timestamp,price=float")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   // A value with 1% of the rows then costs about as much as no filter. Its lists take flash from
   // the copies if none is spare, and ranges cost more, so set it if filters on single values are
   // common; see journal/attribute-filters.md.

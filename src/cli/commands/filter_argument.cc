@@ -9,6 +9,7 @@
 #include <absl/strings/str_join.h>
 
 #include "cli/command.h"
+#include "index/attributes/code_filter.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -16,8 +17,8 @@ namespace flashvec {
 namespace {
 
 // In the order of FilterOperator.
-constexpr std::string_view kOperatorNames[] = {"$eq", "$ne",  "$in", "$nin",
-                                               "$lt", "$lte", "$gt", "$gte"};
+constexpr std::string_view kOperatorNames[] = {"$eq",  "$ne", "$in",  "$nin",   "$lt",
+                                               "$lte", "$gt", "$gte", "$exists"};
 
 absl::StatusOr<AttributeValue> ParseValue(const Json& value) {
   if (value.is_boolean()) return value.get<bool>();
@@ -25,12 +26,14 @@ absl::StatusOr<AttributeValue> ParseValue(const Json& value) {
   if (value.is_number_float()) {
     const auto number = value.get<double>();
     if (std::abs(number) < 0x1p53 && number == std::trunc(number)) return value.get<int64_t>();
-  } else if (value.is_number() && (!value.is_number_unsigned() || value.get<int64_t>() >= 0)) {
+    return number;
+  }
+  if (value.is_number() && (!value.is_number_unsigned() || value.get<int64_t>() >= 0)) {
     return value.get<int64_t>();
   }
   return absl::InvalidArgumentError(
       absl::StrCat("a value is ", value.is_structured() ? "nested" : value.dump(),
-                   "; expected a string, a signed 64-bit integer or a boolean"));
+                   "; expected a string, a signed 64-bit integer, a float or a boolean"));
 }
 
 absl::StatusOr<FilterCondition> ParseCondition(const std::string& attribute, std::string_view name,
@@ -70,26 +73,57 @@ absl::StatusOr<Json> ParseObject(std::string_view text) {
       R"(expected a JSON object without repeated keys, such as {"price": {"$gt": 5, "$lt": 50}})");
 }
 
-}  // namespace
+using Conditions = std::vector<FilterCondition>;
 
-absl::StatusOr<std::vector<FilterCondition>> ParseFilter(std::string_view text) {
-  ASSIGN_OR_RETURN(const Json object, ParseObject(text));
-  std::vector<FilterCondition> conditions;
+absl::StatusOr<Conditions> ParseConjunction(const Json& object, size_t depth);
+
+absl::StatusOr<FilterCondition> ParseLogicalOperator(const std::string& name, const Json& operand,
+                                                     size_t depth) {
+  FilterCondition condition{.op = FilterOperator::kNot};
+  if (name == "$not") {
+    ASSIGN_OR_RETURN(condition.filters.emplace_back(), ParseConjunction(operand, depth));
+    return condition;
+  }
+  condition.op = name == "$or" ? FilterOperator::kOr : FilterOperator::kAnd;
+  if (!operand.is_array()) return absl::InvalidArgumentError(name + " needs an array of filters");
+  for (const Json& filter : operand) {
+    ASSIGN_OR_RETURN(condition.filters.emplace_back(), ParseConjunction(filter, depth));
+  }
+  return condition;
+}
+
+absl::StatusOr<Conditions> ParseConjunction(const Json& object, size_t depth) {
+  if (!object.is_object()) return absl::InvalidArgumentError("a nested filter is not an object");
+  if (depth > kMaxFilterDepth) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "filter has too many levels of $and, $or and $not; the limit is ", kMaxFilterDepth));
+  }
+  Conditions conditions;
   for (const auto& item : object.items()) {
     const auto add_condition = [&](std::string_view name, const Json& operand) {
       const auto condition = ParseCondition(item.key(), name, operand);
       if (condition.ok()) conditions.push_back(*condition);
       return AddContext(condition.status(), absl::StrCat("attribute '", item.key(), "'"));
     };
-    if (!item.value().is_object() || item.value().empty()) {
+    if (item.key() == "$and" || item.key() == "$or" || item.key() == "$not") {
+      ASSIGN_OR_RETURN(conditions.emplace_back(),
+                       ParseLogicalOperator(item.key(), item.value(), depth + 1));
+    } else if (!item.value().is_object() || item.value().empty()) {
       RETURN_IF_ERROR(add_condition("$eq", item.value()));
-      continue;
-    }
-    for (const auto& operation : item.value().items()) {
-      RETURN_IF_ERROR(add_condition(operation.key(), operation.value()));
+    } else {
+      for (const auto& operation : item.value().items()) {
+        RETURN_IF_ERROR(add_condition(operation.key(), operation.value()));
+      }
     }
   }
   return conditions;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<FilterCondition>> ParseFilter(std::string_view text) {
+  ASSIGN_OR_RETURN(const Json object, ParseObject(text));
+  return ParseConjunction(object, /*depth=*/0);
 }
 
 }  // namespace flashvec

@@ -40,6 +40,8 @@ struct RowSource {
   std::vector<std::string> attribute_names;
   // Returns the next rows.
   std::function<absl::StatusOr<VectorBatch>(size_t max_row_count)> read_rows;
+  // See WriteInput::CountMaxValuesPerRow.
+  size_t max_value_count = 0;
 };
 
 struct RowInterval {
@@ -119,7 +121,7 @@ void FinishCall(PendingCall& call, uint64_t total_row_count, WriteProgress& prog
 // The ids of `source` are distinct, so the calls may take effect in any order.
 WriteProgress SendCalls(Client& client, WriteOperation operation, const WriteArguments& arguments,
                         const RowSource& source) {
-  const size_t rows_per_call = GetMaxRowsPerWrite(source.dimension, source.attribute_names.size());
+  const size_t rows_per_call = GetMaxRowsPerWrite(source.dimension, source.max_value_count);
   const uint64_t first_row = arguments.skipped_row_count;
   WriteProgress progress{.row_count = first_row};
   std::deque<PendingCall> calls;
@@ -249,7 +251,7 @@ absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
   RETURN_IF_ERROR(ValidateRows(input, options.dimension));
   return WriteRows(cluster, kOperation, arguments,
                    {input.row_count(), options.dimension, input.attribute_names(),
-                    std::bind_front(&WriteInput::ReadRows, &input)});
+                    std::bind_front(&WriteInput::ReadRows, &input), input.CountMaxValuesPerRow()});
 }
 
 absl::StatusOr<CommandResult> RunDelete(const GlobalOptions& global,

@@ -1,107 +1,77 @@
 #include "index/attributes/code_filter.h"
 
-#include <string>
 #include <utility>
 
 #include <absl/strings/str_format.h>
-#include <absl/strings/str_join.h>
 
-#include "index/attributes/attribute_tuple.h"
-#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-using KeyRanges = std::vector<KeyRange>;
+struct FilterSize {
+  void AddFilter(const v1::Filter& filter, size_t depth) {
+    for (const v1::FilterCondition& condition : filter.conditions()) {
+      value_count += condition.values_size();
+      operand_count += condition.filters_size();
+      if (condition.filters().empty()) ++condition_count;
+      for (const v1::Filter& operand : condition.filters()) AddFilter(operand, depth + 1);
+    }
+    max_depth = std::max(max_depth, depth);
+  }
 
-absl::StatusOr<int> FindColumn(const AttributeColumns& columns, std::string_view name) {
-  std::vector<std::string_view> names;
-  for (const pb::AttributeColumn& column : columns) {
-    if (column.name() == name) return names.size();
-    names.push_back(column.name());
+  size_t max_depth = 0;
+  size_t condition_count = 0;
+  size_t operand_count = 0;
+  size_t value_count = 0;
+};
+
+bool IsLogicalOperator(v1::FilterOperator op) {
+  return op == v1::FILTER_OPERATOR_AND || op == v1::FILTER_OPERATOR_OR ||
+         op == v1::FILTER_OPERATOR_NOT;
+}
+
+absl::Status CheckOperands(const v1::FilterCondition& condition) {
+  if (!IsLogicalOperator(condition.op())) {
+    if (condition.filters().empty()) return absl::OkStatus();
+    return absl::InvalidArgumentError("filter: only $and, $or and $not take nested filters");
+  }
+  if (!condition.attribute().empty() || !condition.values().empty()) {
+    return absl::InvalidArgumentError("filter: $and, $or and $not take no attribute and no values");
+  }
+  if (condition.op() != v1::FILTER_OPERATOR_NOT || condition.filters_size() == 1) {
+    return absl::OkStatus();
   }
   return absl::InvalidArgumentError(
-      absl::StrFormat("filter names the attribute '%s', but the index %s", name,
-                      names.empty() ? "was built without --attribute-columns"
-                                    : "has only '" + absl::StrJoin(names, "', '") + "'"));
+      absl::StrFormat("filter: $not has %d filters; expected 1", condition.filters_size()));
 }
 
-absl::StatusOr<std::string> MakeValueKey(const pb::AttributeColumn& column,
-                                         const v1::AttributeValue& value) {
-  std::string key;
-  if (value.has_bool_value()) key = MakeBooleanKey(value.bool_value());
-  if (value.has_int_value()) key = MakeIntegerKey(value.int_value());
-  if (value.has_string_value()) key = MakeStringKey(value.string_value());
-  const std::string_view type = key.empty() ? "null" : GetKeyTypeName(key);
-  if (const std::string_view expected = GetKeyTypeName(column.keys(0)); type != expected) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("a value has type %s; expected %s", type, expected));
-  }
-  return key;
+// Returns the node that takes the `operand_count` operands of an operand of `parent`.
+FilterNode& GetOperandNode(bool is_disjunction, int operand_count, FilterNode& parent) {
+  if (operand_count == 1 || parent.is_disjunction == is_disjunction) return parent;
+  return parent.children.emplace_back(is_disjunction);
 }
 
-// `ranges` are ascending and disjoint, as is the result.
-KeyRanges ComplementRanges(const KeyRanges& ranges) {
-  KeyRanges gaps = {KeyRange::CreateUnbounded()};
-  for (const KeyRange& range : ranges) {
-    KeyBound end = std::exchange(gaps.back().upper, range.lower);
-    gaps.push_back({range.upper, std::move(end)});
+// Moves the operand of each child that has only one into `node`.
+void RemoveTrivialNodes(FilterNode& node) {
+  for (FilterNode& child : node.children) {
+    RemoveTrivialNodes(child);
+    if (child.condition_indices.size() != 1 || !child.children.empty()) continue;
+    node.condition_indices.push_back(child.condition_indices[0]);
   }
-  return gaps;
+  std::erase_if(node.children, [](const FilterNode& child) {
+    return child.condition_indices.size() == 1 && child.children.empty();
+  });
 }
 
-// The arguments may have empty ranges, but the result has none.
-template <typename Range>
-std::vector<Range> IntersectRanges(const std::vector<Range>& left,
-                                   const std::vector<Range>& right) {
-  std::vector<Range> result;
-  for (size_t i = 0, j = 0; i < left.size() && j < right.size();) {
-    const auto& lower = std::max(left[i].lower, right[j].lower);
-    const auto& upper = std::min(left[i].upper, right[j].upper);
-    if (lower < upper) result.push_back({lower, upper});
-    ++(left[i].upper < right[j].upper ? i : j);
-  }
-  return result;
-}
-
-absl::StatusOr<KeyRanges> CompileCondition(const pb::AttributeColumn& column,
-                                           const v1::FilterCondition& condition) {
-  std::vector<std::string> keys;
-  for (const v1::AttributeValue& value : condition.values()) {
-    ASSIGN_OR_RETURN(keys.emplace_back(), MakeValueKey(column, value));
-  }
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
-  KeyRanges values;
-  values.reserve(keys.size());
-  for (const std::string& key : keys) values.push_back({{key}, {key, /*is_after=*/true}});
-
-  const KeyRange all_keys = KeyRange::CreateUnbounded();
-  const v1::FilterOperator op = condition.op();
-  const bool takes_set = op == v1::FILTER_OPERATOR_IN || op == v1::FILTER_OPERATOR_NIN;
-  if (!takes_set && condition.values_size() != 1) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("the condition has %d values; expected 1", condition.values_size()));
-  }
-  switch (op) {
-    case v1::FILTER_OPERATOR_EQ:
-    case v1::FILTER_OPERATOR_IN:
-      return values;
-    case v1::FILTER_OPERATOR_NE:
-    case v1::FILTER_OPERATOR_NIN:
-      return ComplementRanges(values);
-    case v1::FILTER_OPERATOR_LT:
-      return KeyRanges{{all_keys.lower, values[0].lower}};
-    case v1::FILTER_OPERATOR_LTE:
-      return KeyRanges{{all_keys.lower, values[0].upper}};
-    case v1::FILTER_OPERATOR_GT:
-      return KeyRanges{{values[0].upper, all_keys.upper}};
-    case v1::FILTER_OPERATOR_GTE:
-      return KeyRanges{{values[0].lower, all_keys.upper}};
-    default:
-      return absl::InvalidArgumentError(absl::StrFormat("op %d is not a FilterOperator", op));
-  }
+// A scan tests first the conditions that decide the most entries for each code that they read.
+void OrderConditions(std::span<const ColumnFilter> conditions, FilterNode& node) {
+  std::ranges::stable_sort(node.condition_indices, std::greater<>(), [&](uint32_t index) {
+    const ColumnFilter& condition = conditions[index];
+    return (node.is_disjunction ? condition.row_share : 1 - condition.row_share) /
+           static_cast<double>(1 + condition.slot_count);
+  });
+  for (FilterNode& child : node.children) OrderConditions(conditions, child);
 }
 
 }  // namespace
@@ -112,77 +82,99 @@ absl::Status CheckFilterSize(const v1::Filter& filter) {
                           : absl::InvalidArgumentError(absl::StrFormat(
                                 "filter has %d %s; the limit is %d", count, unit, limit));
   };
-  size_t value_count = 0;
-  for (const auto& condition : filter.conditions()) value_count += condition.values_size();
-  RETURN_IF_ERROR(check_limit("conditions", filter.conditions_size(), kMaxFilterConditionCount));
-  RETURN_IF_ERROR(check_limit("values", value_count, kMaxFilterValueCount));
+  FilterSize size;
+  size.AddFilter(filter, /*depth=*/0);
+  RETURN_IF_ERROR(check_limit("levels of $and, $or and $not", size.max_depth, kMaxFilterDepth));
+  RETURN_IF_ERROR(check_limit("conditions", size.condition_count, kMaxFilterConditionCount));
+  RETURN_IF_ERROR(check_limit("nested filters", size.operand_count, kMaxLogicalOperandCount));
+  RETURN_IF_ERROR(check_limit("values", size.value_count, kMaxFilterValueCount));
   return check_limit("bytes", filter.ByteSizeLong(), kMaxFilterBytes);
-}
-
-CodeRange FindCodeRange(const pb::AttributeColumn& column, const std::string& min_key,
-                        const std::string& max_key) {
-  return {CountSmallerValues(column, min_key), CountSmallerValues(column, max_key + '\0')};
-}
-
-size_t GetBucketCount(const AttributeColumns& columns, const pb::AttributeColumn& column) {
-  constexpr size_t kMaxTotalBucketCount = 96;
-  return std::min<size_t>(
-      {column.max_code(), kMaxBucketCount, kMaxTotalBucketCount / columns.size()});
-}
-
-double EstimateRowShare(const pb::AttributeColumn& column, const ColumnFilter& filter) {
-  // The share of the codes counts like one more quantile, which ranks the rarest conditions.
-  double count = 0;
-  for (const CodeRange& range : filter.ranges) {
-    count += static_cast<double>(range.upper - range.lower) / column.max_code();
-  }
-  for (const uint64_t code : column.quantiles()) count += filter.ContainsCode(code) ? 1 : 0;
-  return count / (column.quantiles_size() + 1);
 }
 
 absl::StatusOr<CodeFilter> CodeFilter::Compile(const AttributeColumns& columns,
                                                const v1::Filter& filter) {
   RETURN_IF_ERROR(CheckFilterSize(filter));
   CodeFilter result;
-  for (const v1::FilterCondition& condition : filter.conditions()) {
-    ASSIGN_OR_RETURN(const int index, FindColumn(columns, condition.attribute()));
-    const absl::StatusOr<KeyRanges> ranges = CompileCondition(columns[index], condition);
-    if (!ranges.ok()) {
-      return AddContext(ranges.status(), "filter on attribute '" + condition.attribute() + "'");
-    }
-    std::vector<CodeRange> code_ranges;
-    for (const auto& [lower, upper] : *ranges) {
-      code_ranges.push_back(
-          {CountPrecedingCodes(columns[index], lower), CountPrecedingCodes(columns[index], upper)});
-    }
-    result.AddCondition(columns, index, code_ranges);
-    ColumnFilter& column = *std::ranges::find(result.columns_, index, &ColumnFilter::column_index);
-    column.key_ranges = IntersectRanges(column.key_ranges, *ranges);
+  RETURN_IF_ERROR(result.AddFilter(columns, filter, /*is_negated=*/false, result.root_));
+  for (ColumnFilter& condition : result.conditions_) {
+    condition.EncodeRanges(columns[condition.column_index]);
+    condition.PrepareCodeTests(columns);
   }
+  RemoveTrivialNodes(result.root_);
+  OrderConditions(result.conditions_, result.root_);
+  result.ChooseAccessPath(columns);
   return result;
 }
 
-void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
-                              const std::vector<CodeRange>& ranges) {
-  auto column = std::ranges::find(columns_, column_index, &ColumnFilter::column_index);
-  if (column == columns_.end()) {
-    column = columns_.insert(column, {column_index, {{0, columns[column_index].max_code()}}});
+absl::Status CodeFilter::AddFilter(const AttributeColumns& columns, const v1::Filter& filter,
+                                   bool is_negated, FilterNode& node) {
+  FilterNode& target = GetOperandNode(is_negated, filter.conditions_size(), node);
+  for (const v1::FilterCondition& condition : filter.conditions()) {
+    RETURN_IF_ERROR(AddOperand(columns, condition, is_negated, target));
   }
-  column->ranges = IntersectRanges(column->ranges, ranges);
-  column->is_fragmented =
-      column->ranges.size() > 1 &&
-      columns[column_index].max_code() > GetBucketCount(columns, columns[column_index]);
-  column->row_share = EstimateRowShare(columns[column_index], *column);
-  ConsiderValueLists(columns, *column);
+  return absl::OkStatus();
 }
 
-void CodeFilter::ConsiderValueLists(const AttributeColumns& columns, const ColumnFilter& column) {
-  if (!HasValueLists(columns[column.column_index]) || column.has_matching_updates) return;
-  if (!value_group_ || column.row_share < value_group_share_) {
-    value_group_share_ = column.row_share;
-    value_group_ =
-        std::count_if(columns.begin(), columns.begin() + column.column_index, HasValueLists);
+absl::Status CodeFilter::AddOperand(const AttributeColumns& columns,
+                                    const v1::FilterCondition& condition, bool is_negated,
+                                    FilterNode& node) {
+  RETURN_IF_ERROR(CheckOperands(condition));
+  if (IsLogicalOperator(condition.op())) {
+    is_negated ^= condition.op() == v1::FILTER_OPERATOR_NOT;
+    FilterNode& target = GetOperandNode((condition.op() == v1::FILTER_OPERATOR_OR) != is_negated,
+                                        condition.filters_size(), node);
+    for (const v1::Filter& filter : condition.filters()) {
+      RETURN_IF_ERROR(AddFilter(columns, filter, is_negated, target));
+    }
+    return absl::OkStatus();
   }
+  ASSIGN_OR_RETURN(ColumnFilter filter, ColumnFilter::Compile(columns, condition));
+  if (is_negated) filter.Negate();
+  for (const uint32_t index : node.condition_indices) {
+    if (conditions_[index].column_index != filter.column_index || filter.is_on_lists) continue;
+    conditions_[index].MergeFilter(std::move(filter), node.is_disjunction);
+    return absl::OkStatus();
+  }
+  node.condition_indices.push_back(conditions_.size());
+  conditions_.push_back(std::move(filter));
+  return absl::OkStatus();
+}
+
+void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
+                              std::vector<CodeRange> ranges) {
+  std::erase_if(ranges, [](const CodeRange& range) { return range.lower >= range.upper; });
+  root_.condition_indices.push_back(conditions_.size());
+  conditions_.push_back({.column_index = column_index,
+                         .is_on_lists = IsListColumn(columns[column_index]),
+                         .ranges = std::move(ranges)});
+  conditions_.back().PrepareCodeTests(columns);
+  ChooseAccessPath(columns);
+}
+
+void CodeFilter::ChooseAccessPath(const AttributeColumns& columns) {
+  const auto is_bounded_by_ranges = [&](const ColumnFilter& condition) {
+    return !condition.is_negated && !condition.has_matching_updates &&
+           !(condition.accepts_null && MayHaveNulls(columns[condition.column_index]));
+  };
+  is_unsatisfiable_ = !root_.Evaluate([&](uint32_t index) {
+    return !conditions_[index].ranges.empty() || !is_bounded_by_ranges(conditions_[index]);
+  });
+  value_group_.reset();
+  value_group_share_ = 1;
+  for (const uint32_t index : root_.condition_indices) {
+    const ColumnFilter& condition = conditions_[index];
+    if (!HasValueLists(columns[condition.column_index]) || !is_bounded_by_ranges(condition) ||
+        (value_group_ && condition.row_share >= value_group_share_)) {
+      continue;
+    }
+    value_group_share_ = condition.row_share;
+    value_group_ =
+        std::count_if(columns.begin(), columns.begin() + condition.column_index, HasValueLists);
+  }
+}
+
+double CodeFilter::EstimateRowShare() const {
+  return root_.ComputeProbability([this](uint32_t index) { return conditions_[index].row_share; });
 }
 
 std::vector<float> CodeFilter::EstimateUpdatedShares(const AttributeColumns& columns,
@@ -191,15 +183,18 @@ std::vector<float> CodeFilter::EstimateUpdatedShares(const AttributeColumns& col
   const auto to_share = [row_count](uint64_t count) {
     return std::min(1.0, static_cast<double>(count) / static_cast<double>(row_count));
   };
-  std::vector<float> shares(columns_.size());
-  std::ranges::transform(columns_, shares.begin(), [&](const ColumnFilter& column) {
-    const ColumnUpdates& column_updates = updates[column.column_index];
+  std::vector<float> shares(conditions_.size());
+  std::ranges::transform(conditions_, shares.begin(), [&](const ColumnFilter& condition) {
+    const ColumnUpdates& column_updates = updates[condition.column_index];
     if (column_updates.IsEmpty()) return 0.0;
-    const uint64_t matching_count =
-        column_updates.CountRowsInRanges(columns[column.column_index], column.key_ranges);
+    uint64_t matching_count = condition.accepts_null ? column_updates.null_count() : 0;
+    matching_count += condition.is_negated
+                          ? column_updates.updated_row_count() - column_updates.null_count()
+                          : column_updates.CountRowsInRanges(columns[condition.column_index],
+                                                             condition.key_ranges);
     if (matching_count == 0) return 0.0;
-    return to_share(matching_count) +
-           column.row_share * (1 - to_share(column_updates.updated_row_count()));
+    return to_share(std::min(matching_count, column_updates.updated_row_count())) +
+           condition.row_share * (1 - to_share(column_updates.updated_row_count()));
   });
   return shares;
 }
@@ -209,41 +204,43 @@ void CodeFilter::ApplyUpdates(const AttributeColumns& columns,
                               std::span<const float> updated_shares) {
   revision_ = revision;
   updated_shares_.assign(updated_shares.begin(), updated_shares.end());
-  value_group_.reset();
-  value_group_share_ = 1;
-  for (size_t i = 0; i < columns_.size(); ++i) {
-    ColumnFilter& column = columns_[i];
-    if (!updates[column.column_index].IsEmpty()) column.updates = &updates[column.column_index];
-    column.has_matching_updates = column.updates != nullptr && updated_shares[i] > 0;
-    if (column.has_matching_updates) column.row_share = updated_shares[i];
-    ConsiderValueLists(columns, column);
+  for (size_t i = 0; i < conditions_.size(); ++i) {
+    ColumnFilter& condition = conditions_[i];
+    if (updates[condition.column_index].IsEmpty()) continue;
+    condition.updates = &updates[condition.column_index];
+    condition.has_matching_updates = updated_shares[i] > 0;
+    if (condition.has_matching_updates) condition.row_share = std::min(updated_shares[i], 1.0F);
   }
-}
-
-bool CodeFilter::IsUnsatisfiable() const {
-  return std::ranges::any_of(columns_, [](const ColumnFilter& column) {
-    return column.ranges.empty() && !column.has_matching_updates;
-  });
+  ChooseAccessPath(columns);
 }
 
 bool CodeFilter::MatchesWrittenRow(uint64_t id, std::string_view tuple,
                                    uint64_t row_revision) const {
-  return std::ranges::all_of(columns_, [&](const ColumnFilter& column) {
-    if (column.updates != nullptr) {
-      const RecordHandle update = column.updates->latest_updates().FindValue(id);
-      if (const auto key = column.updates->FindKey(update, row_revision, revision_)) {
-        return column.ContainsKey(*key);
+  return root_.Evaluate([&](uint32_t index) {
+    const ColumnFilter& condition = conditions_[index];
+    if (condition.updates != nullptr) {
+      const RecordHandle update = condition.updates->latest_updates().FindValue(id);
+      if (const auto key = condition.updates->FindKey(update, row_revision, revision_)) {
+        return condition.MatchesKey(*key);
       }
     }
     std::string_view rest = tuple;
-    for (int i = 0; i < column.column_index; ++i) ConsumeKey(rest);
-    return column.ContainsKey(ConsumeKey(rest));
+    for (int i = 0; i < condition.column_index; ++i) ConsumeKey(rest);
+    return condition.MatchesKey(ConsumeKey(rest));
+  });
+}
+
+bool CodeFilter::MatchesKeys(std::span<const std::string_view> keys) const {
+  return root_.Evaluate([&](uint32_t index) {
+    return conditions_[index].MatchesKey(keys[conditions_[index].column_index]);
   });
 }
 
 bool CodeFilter::MatchesRow(std::span<const uint64_t> codes) const {
-  return std::ranges::all_of(columns_, [codes](const ColumnFilter& column) {
-    return column.ContainsCode(codes[column.column_index]);
+  return root_.Evaluate([&](uint32_t index) {
+    const uint64_t* column_codes = &codes[conditions_[index].first_code_index];
+    return conditions_[index].MatchesCodes(
+        *column_codes, [column_codes](size_t slot) { return column_codes[1 + slot]; });
   });
 }
 

@@ -6,83 +6,72 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include <absl/status/statusor.h>
 
 #include "flashvec/v1/search.pb.h"
-#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/column_filter.h"
 #include "index/attributes/column_updates.h"
 
 namespace flashvec {
 
+inline constexpr size_t kMaxFilterDepth = 8;
+// All four include the nested filters. The first counts the conditions on attributes.
 inline constexpr size_t kMaxFilterConditionCount = 64;
-// Both over all conditions.
+inline constexpr size_t kMaxLogicalOperandCount = 512;
 inline constexpr size_t kMaxFilterValueCount = 4096;
 inline constexpr size_t kMaxFilterBytes = size_t{128} << 10;
 
 // Returns INVALID_ARGUMENT if `filter` exceeds one of these limits.
 absl::Status CheckFilterSize(const v1::Filter& filter);
 
-// The codes above `lower` and up to `upper`, so never that of a null.
-struct CodeRange {
-  uint64_t lower = 0;
-  uint64_t upper = 0;
-};
-
-// The range is empty, at the position of the keys, if no row has a value from one to the other.
-CodeRange FindCodeRange(const pb::AttributeColumn& column, const std::string& min_key,
-                        const std::string& max_key);
-
-// The conjunction of all conditions on one column.
-struct ColumnFilter {
-  bool ContainsCode(uint64_t code) const {
-    const auto range = std::ranges::lower_bound(ranges, code, {}, &CodeRange::upper);
-    return range != ranges.end() && range->lower < code;
+// A conjunction or a disjunction. Negations have been moved into the conditions.
+struct FilterNode {
+  // `is_met` maps an index into CodeFilter::conditions() to its outcome.
+  template <typename Predicate>
+  bool Evaluate(const Predicate& is_met) const {
+    const auto decides = [&](uint32_t index) { return is_met(index) == is_disjunction; };
+    const auto child_decides = [&](const FilterNode& child) {
+      return child.Evaluate(is_met) == is_disjunction;
+    };
+    return is_disjunction == (std::ranges::any_of(condition_indices, decides) ||
+                              std::ranges::any_of(children, child_decides));
   }
-  bool ContainsKey(std::string_view key) const {
-    if (key_ranges.size() == 1) {
-      return key_ranges[0].lower.Precedes(key) != key_ranges[0].upper.Precedes(key);
+  // The same for the probabilities of independent conditions.
+  template <typename Function>
+  double ComputeProbability(const Function& get_probability) const {
+    const auto invert = [this](double value) { return is_disjunction ? 1 - value : value; };
+    double product = 1;
+    for (const uint32_t index : condition_indices) {
+      if (product > 0) product *= invert(get_probability(index));
     }
-    const auto range = std::ranges::partition_point(
-        key_ranges, [key](const KeyRange& other) { return other.upper.Precedes(key); });
-    return range != key_ranges.end() && range->lower.Precedes(key);
+    for (const FilterNode& child : children) {
+      if (product > 0) product *= invert(child.ComputeProbability(get_probability));
+    }
+    return invert(product);
   }
 
-  int column_index = 0;
-  std::vector<CodeRange> ranges;  // Non-empty, disjoint and ascending.
-  // See CodeFilter::IsFragmented.
-  bool is_fragmented = false;
-  double row_share = 1;  // See EstimateRowShare.
-  // Like `ranges`, but also for the values that the dictionary lacks. Set by CodeFilter::Compile.
-  std::vector<KeyRange> key_ranges = {KeyRange::CreateUnbounded()};
-  // Null if the column has none.
-  const ColumnUpdates* updates = nullptr;
-  // An update may have made a row match. No value list or summary then tells where it is.
-  bool has_matching_updates = false;
+  bool is_disjunction = false;
+  std::vector<uint32_t> condition_indices;
+  // Of the other kind.
+  std::vector<FilterNode> children;
 };
-
-// The buckets in a list's histogram of one attribute; see group_summary.h.
-inline constexpr size_t kMaxBucketCount = 32;
-size_t GetBucketCount(const AttributeColumns& columns, const pb::AttributeColumn& column);
-
-// The share of all rows that `filter` accepts, to about 1%.
-double EstimateRowShare(const pb::AttributeColumn& column, const ColumnFilter& filter);
 
 // Immutable and thread-safe. The default accepts every row.
 class CodeFilter {
  public:
   // Returns INVALID_ARGUMENT for a filter above a limit, an unknown attribute or operator, or a
-  // value of another type than its attribute.
+  // value that ConvertKey refuses for its attribute.
   static absl::StatusOr<CodeFilter> Compile(const AttributeColumns& columns,
                                             const v1::Filter& filter);
 
-  // `ranges` are disjoint and ascending.
+  // Adds a condition that applies only to codes. `ranges` are disjoint and ascending.
   void AddCondition(const AttributeColumns& columns, int column_index,
-                    const std::vector<CodeRange>& ranges);
+                    std::vector<CodeRange> ranges);
 
-  // Returns for each of columns() the share of the `row_count` rows of the lists that it accepts
+  // Returns for each of conditions() the share of the `row_count` rows of the lists that it accepts
   // after `updates`, or 0 if no update meets it. `updates` has one element for each attribute.
   std::vector<float> EstimateUpdatedShares(const AttributeColumns& columns,
                                            std::span<const ColumnUpdates> updates,
@@ -95,30 +84,48 @@ class CodeFilter {
   uint64_t revision() const { return revision_; }
   std::span<const float> updated_shares() const { return updated_shares_; }
 
-  std::span<const ColumnFilter> columns() const { return columns_; }
+  // A conjunction.
+  const FilterNode& root() const { return root_; }
+  std::span<const ColumnFilter> conditions() const { return conditions_; }
+
+  // The share of all rows that match, if the conditions are independent.
+  double EstimateRowShare() const;
 
   // Among the groups of value lists that each partition has, the index of the one with the fewest
-  // rows to read. Nothing if no condition is on an attribute with value lists.
+  // rows to read. Nothing if no group has all matching rows.
   std::optional<uint32_t> value_group() const { return value_group_; }
   // The share of the rows that the conditions on its attribute accept, or else 1.
   double value_group_share() const { return value_group_share_; }
 
-  // Whether some column has no value that meets its conditions.
-  bool IsUnsatisfiable() const;
+  // Whether no row of the lists can match.
+  bool IsUnsatisfiable() const { return is_unsatisfiable_; }
 
-  // Whether it accepts several ranges of a column that has several values per histogram bucket. The
-  // histograms then say little about which lists have eligible entries.
-  bool IsFragmented() const { return std::ranges::any_of(columns_, &ColumnFilter::is_fragmented); }
+  // Whether it is unlike the conjunctions of ranges that calibration samples, so that histograms
+  // may say little about which lists have eligible entries: it has a disjunction, or accepts nulls,
+  // lists without some elements, or several ranges of a column with several values per bucket.
+  bool IsFragmented() const {
+    return !root_.children.empty() ||
+           std::ranges::any_of(conditions_, &ColumnFilter::is_fragmented);
+  }
 
-  // `codes` has one element for each attribute of the version.
+  // `codes` are those of AppendAttributeCodes.
   bool MatchesRow(std::span<const uint64_t> codes) const;
-  // For the row `id` that was written with the attributes `tuple` at `row_revision`.
+  // `keys` has one element for each attribute. Ignores updates.
+  bool MatchesKeys(std::span<const std::string_view> keys) const;
+  // For a row that got the attributes `tuple` at `row_revision`. Sees the later updates.
   bool MatchesWrittenRow(uint64_t id, std::string_view tuple, uint64_t row_revision) const;
 
  private:
-  void ConsiderValueLists(const AttributeColumns& columns, const ColumnFilter& column);
+  // Adds `filter`, or with `is_negated` its negation, to the operands of `node`.
+  absl::Status AddFilter(const AttributeColumns& columns, const v1::Filter& filter, bool is_negated,
+                         FilterNode& node);
+  absl::Status AddOperand(const AttributeColumns& columns, const v1::FilterCondition& condition,
+                          bool is_negated, FilterNode& node);
+  void ChooseAccessPath(const AttributeColumns& columns);
 
-  std::vector<ColumnFilter> columns_;
+  std::vector<ColumnFilter> conditions_;
+  FilterNode root_;
+  bool is_unsatisfiable_ = false;
   std::optional<uint32_t> value_group_;
   double value_group_share_ = 1;
   uint64_t revision_ = 0;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "index/attributes/attribute_tuple.h"
+#include "index/testing/filter_oracle.h"
+#include "util/random.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -21,7 +23,7 @@ void ExpectExactConditions(const pb::AttributeColumn& column, std::span<const in
       condition.add_values()->set_int_value(bound);
       ASSERT_OK_AND_ASSIGN(const CodeFilter filter, CodeFilter::Compile(columns, message));
       EXPECT_FALSE(filter.MatchesRow(std::vector<uint64_t>{0}));
-      EXPECT_FALSE(filter.columns()[0].ContainsKey(""));
+      EXPECT_FALSE(filter.conditions()[0].MatchesKey(""));
       for (const int64_t value : values) {
         std::string tuple;
         ASSERT_TRUE(AppendKey(MakeIntegerKey(value), tuple).ok());
@@ -53,6 +55,26 @@ TEST(CodeFilterTest, OperatorsAreExactForDictionariesAndIntegerRanges) {
     EXPECT_EQ(builder.BuildColumn()->keys_size(), 1);
     ExpectExactConditions(*builder.BuildColumn(), values);
   }
+}
+
+TEST(CodeFilterTest, RandomFiltersAgreeWithTheirMeaning) {
+  Random random(1);
+  for (int i = 0; i < 5000; ++i) {
+    CheckRandomFilter([&random](size_t bound) { return random.NextBelow(bound); });
+  }
+}
+
+TEST(CodeFilterTest, NestingIsLimited) {
+  v1::Filter filter;
+  v1::Filter* innermost = &filter;
+  for (size_t depth = 0; depth <= kMaxFilterDepth; ++depth) {
+    ASSERT_OK_AND_ASSIGN(const CodeFilter compiled, CodeFilter::Compile({}, filter));
+    EXPECT_EQ(compiled.IsUnsatisfiable(), depth % 2 == 1);
+    v1::FilterCondition& condition = *innermost->add_conditions();
+    condition.set_op(v1::FILTER_OPERATOR_NOT);
+    innermost = condition.add_filters();
+  }
+  EXPECT_THAT(CheckFilterSize(filter).message(), testing::HasSubstr("9 levels"));
 }
 
 }  // namespace

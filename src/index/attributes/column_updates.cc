@@ -2,25 +2,32 @@
 
 #include <cstring>
 
+#include "index/attributes/attribute_tuple.h"
+
 namespace flashvec {
 namespace {
 
-constexpr uint16_t kNoBucket = UINT16_MAX;
+constexpr uint32_t kNullBucket = ColumnUpdates::kBucketCount;
+constexpr uint32_t kElementBuckets = kNullBucket + 1;
+constexpr uint32_t kNoBucket = kNullBucket + 2;
 
-// The key follows at kKeyOffset, so that a record with an integer takes 24 bytes.
+// A tuple with the key follows at kKeyOffset, so that a record with an integer takes 24 bytes.
 struct UpdateRecord {
   uint64_t revision;
   RecordHandle previous_update;
   // Where the histogram counts the update while it is the latest.
   uint16_t bucket;
-  uint8_t key_size;
 };
-constexpr size_t kKeyOffset = offsetof(UpdateRecord, key_size) + 1;
+constexpr size_t kKeyOffset = offsetof(UpdateRecord, bucket) + sizeof(uint16_t);
 
 UpdateRecord ReadRecord(const RecordArena& records, RecordHandle handle) {
   UpdateRecord record;
   std::memcpy(&record, records.GetRecord(handle), kKeyOffset);
   return record;
+}
+
+std::string_view ReadKey(const RecordArena& records, RecordHandle handle) {
+  return ReadFirstKey(records.GetRecord(handle) + kKeyOffset);
 }
 
 }  // namespace
@@ -31,9 +38,7 @@ std::optional<std::string_view> ColumnUpdates::FindKey(RecordHandle latest_updat
   for (RecordHandle handle = latest_update; handle != 0;) {
     const UpdateRecord record = ReadRecord(*records_, handle);
     if (record.revision <= after_revision) break;
-    if (record.revision <= revision) {
-      return std::string_view(records_->GetRecord(handle) + kKeyOffset, record.key_size);
-    }
+    if (record.revision <= revision) return ReadKey(*records_, handle);
     handle = record.previous_update;
   }
   return std::nullopt;
@@ -52,22 +57,32 @@ void ColumnUpdateWriter::SetKey(uint64_t id, std::string_view key, uint64_t revi
                                 bool is_hidden) {
   UpdateRecord record{.revision = revision,
                       .previous_update = latest_updates_.table().FindValue(id),
-                      .bucket = kNoBucket,
-                      .key_size = static_cast<uint8_t>(key.size())};
+                      .bucket = kNoBucket};
   if (record.previous_update != 0) {
     const uint16_t previous_bucket = ReadRecord(*records_, record.previous_update).bucket;
-    if (previous_bucket != kNoBucket) --histogram_[previous_bucket];
+    if (previous_bucket <= kNullBucket) --histogram_[previous_bucket];
+    if (previous_bucket == kElementBuckets)
+      CountKey(ReadKey(*records_, record.previous_update), -1);
   } else if (!is_hidden) {
     ++updated_row_count_;
   }
-  if (!is_hidden && !key.empty()) {
-    record.bucket = FindKeyBucket(column_, key, histogram_.size());
-    ++histogram_[record.bucket];
-  }
-  const RecordHandle handle = records_->AllocateRecord(kKeyOffset + key.size());
+  if (!is_hidden) record.bucket = CountKey(key, 1);
+  std::string tuple;
+  AppendKey(key, tuple).IgnoreError();
+  const RecordHandle handle = records_->AllocateRecord(kKeyOffset + tuple.size());
   std::memcpy(records_->GetRecord(handle), &record, kKeyOffset);
-  key.copy(records_->GetRecord(handle) + kKeyOffset, key.size());
+  tuple.copy(records_->GetRecord(handle) + kKeyOffset, tuple.size());
   latest_updates_.SetValue(id, handle);
+}
+
+uint32_t ColumnUpdateWriter::CountKey(std::string_view key, int change) {
+  if (IsListKey(key)) {
+    VisitScalarKeys(key, [&](std::string_view element) { CountKey(element, change); });
+    return kElementBuckets;
+  }
+  const uint32_t bucket = key.empty() ? kNullBucket : FindKeyBucket(column_, key, kNullBucket);
+  histogram_[bucket] += change;
+  return bucket;
 }
 
 ColumnUpdates ColumnUpdateWriter::TakeSnapshot() const {

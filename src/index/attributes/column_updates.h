@@ -35,14 +35,16 @@ class ColumnUpdates {
     absl::PrefetchToLocalCache(records_->GetRecord(latest_update));
   }
 
-  // Both are upper bounds, and concern the rows of the version's lists.
+  // All three are upper bounds, and concern the rows of the version's lists.
   uint64_t updated_row_count() const { return updated_row_count_; }
+  uint64_t null_count() const { return histogram_->back(); }
   uint64_t CountRowsInRanges(const pb::AttributeColumn& column,
                              std::span<const KeyRange> ranges) const;
 
  private:
   friend class ColumnUpdateWriter;
-  using Histogram = std::array<uint32_t, kBucketCount>;
+  // Counts each element of a list. The nulls follow the buckets.
+  using Histogram = std::array<uint32_t, kBucketCount + 1>;
 
   std::shared_ptr<const ConcurrentIdMap::Table> latest_updates_;
   std::shared_ptr<const RecordArena> records_;
@@ -65,6 +67,9 @@ class ColumnUpdateWriter {
   }
 
  private:
+  // Adds `change` to the buckets of `key`. Returns an UpdateRecord::bucket.
+  uint32_t CountKey(std::string_view key, int change);
+
   const pb::AttributeColumn& column_;
   ConcurrentIdMap latest_updates_;
   std::shared_ptr<RecordArena> records_ = std::make_shared<RecordArena>();

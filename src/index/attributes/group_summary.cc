@@ -5,13 +5,13 @@
 #include <bit>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 #include <absl/base/prefetch.h>
 #include <absl/container/inlined_vector.h>
 
 #include "index/attributes/attribute_tuple.h"
-#include "index/encoding/list_layout.h"
-#include "index/encoding/packed_ids.h"
+#include "index/encoding/attribute_layout.h"
 #include "util/hash.h"
 
 namespace flashvec {
@@ -25,34 +25,75 @@ constexpr size_t kSamplesPerList = 2;
 constexpr size_t kSummaryHeaderBytes = 1;
 // The match rate of a group's samples includes this many matches at the rate of all groups.
 constexpr float kPriorMatchCount = 3;
-// A histogram omits the nulls, so it does not show how full its list is.
+// Before format 5, a histogram omits the nulls, so it does not show how full its list is.
 constexpr float kMinAssumedFill = 0.5F;
 
 constexpr size_t kPrefetchDistance = 12;
 
-// The part of one attribute in the summary of one list.
+// The part of one attribute in the summary of one list: its histogram and its samples. An entry
+// with a list counts once in each bucket that has an element.
 struct ColumnSection {
-  size_t GetBucket(uint64_t code) const { return (code - 1) / codes_per_bucket; }
-  uint64_t ReadSample(const char* summary, size_t sample) const {
-    return ReadPackedId(summary + samples_offset, code_bits, sample);
+  ColumnSection(const AttributeColumns& columns, const pb::AttributeColumn& column, size_t offset)
+      : column(&column),
+        value_bucket_count(GetBucketCount(columns, column)),
+        bucket_count(value_bucket_count + (IsListColumn(column) || column.has_nulls() ? 1 : 0)),
+        codes_per_bucket((column.max_code() - 1) / value_bucket_count + 1),
+        code_bits(GetIdWidth(column.max_code())),
+        levels_offset(offset),
+        samples_offset(offset + GetPackedIdBytes(bucket_count, kLevelBits)),
+        sample_layout(column, kSamplesPerList) {
+    if (!column.is_integer_range() || IsIntegerKey(column.keys(0))) return;
+    // The ordinals of floats are nearly logarithms, and times often have a distant sentinel.
+    for (size_t i = 1; i < value_bucket_count && !column.quantiles().empty(); ++i) {
+      bucket_starts.push_back(
+          column.quantiles(static_cast<int>(i * column.quantiles_size() / value_bucket_count)));
+    }
   }
 
-  uint64_t codes_per_bucket;
+  size_t GetBucket(uint64_t code) const {
+    if (bucket_starts.empty()) {
+      return std::min<uint64_t>((code - 1) / codes_per_bucket, value_bucket_count - 1);
+    }
+    return std::ranges::count_if(bucket_starts, [code](uint64_t start) { return start <= code; });
+  }
+  // The bit of the bucket after those of the values, or 0. It counts the nulls of a scalar
+  // attribute, and all entries of one with lists.
+  uint64_t GetExtraBucketMask() const {
+    return (uint64_t{1} << bucket_count) - (uint64_t{1} << value_bucket_count);
+  }
+  // Has a bit for each bucket that counts the entry.
+  uint64_t GetBucketMask(const AttributeLayout& layout, const char* bytes, size_t entry) const {
+    const uint64_t code = layout.ReadCode(bytes, entry);
+    if (!IsListColumn(*column) && code > 0) return uint64_t{1} << GetBucket(code);
+    uint64_t mask = GetExtraBucketMask();
+    for (const uint64_t element : GetLongList(*column, code)) {
+      mask |= uint64_t{1} << GetBucket(element);
+    }
+    for (size_t slot = 0; slot < layout.slot_count(); ++slot) {
+      const uint64_t element = layout.ReadSlot(bytes, entry, slot);
+      if (element == 0) break;
+      mask |= uint64_t{1} << GetBucket(element);
+    }
+    return mask;
+  }
+
+  const pb::AttributeColumn* column;
+  size_t value_bucket_count;
   size_t bucket_count;
+  // The buckets have equal widths, unless there are the first codes of all but the first.
+  uint64_t codes_per_bucket;
+  std::vector<uint64_t> bucket_starts;
   size_t code_bits;
   size_t levels_offset;
   size_t samples_offset;
+  AttributeLayout sample_layout;
 };
 
 struct SummaryLayout {
   explicit SummaryLayout(const AttributeColumns& columns) {
     for (const pb::AttributeColumn& column : columns) {
-      const size_t bucket_count = GetBucketCount(columns, column);
-      const size_t code_bits = GetIdWidth(column.max_code());
-      const size_t samples_offset = list_bytes + GetPackedIdBytes(bucket_count, kLevelBits);
-      sections.push_back({(column.max_code() - 1) / bucket_count + 1, bucket_count, code_bits,
-                          list_bytes, samples_offset});
-      list_bytes = samples_offset + GetPackedIdBytes(kSamplesPerList, code_bits);
+      const ColumnSection& section = sections.emplace_back(columns, column, list_bytes);
+      list_bytes = section.samples_offset + section.sample_layout.byte_count();
     }
   }
 
@@ -82,11 +123,12 @@ void SummarizeList(const Codec& codec, const SummaryLayout& layout, const char* 
   const auto header = LoadUnaligned<ListHeader>(list);
   if (header.entry_count == 0) return;
   for (size_t column = 0; const ColumnSection& section : layout.sections) {
-    const char* codes = list + codec.layout().attribute_offsets[column++];
-    std::array<double, kMaxBucketCount> counts = {};
+    const AttributeLayout entry_layout(*section.column, codec.list_capacity());
+    const char* bytes = list + codec.layout().attribute_offsets[column++];
+    std::array<double, kMaxBucketCount + 1> counts = {};
     for (size_t entry = 0; entry < header.entry_count; ++entry) {
-      const uint64_t code = ReadPackedId(codes, section.code_bits, entry);
-      if (code > 0) ++counts[section.GetBucket(code)];
+      uint64_t mask = section.GetBucketMask(entry_layout, bytes, entry);
+      for (; mask != 0; mask &= mask - 1) ++counts[std::countr_zero(mask)];
     }
     for (size_t bucket = 0; bucket < section.bucket_count; ++bucket) {
       WritePackedId(QuantizeShare(counts[bucket] / codec.list_capacity(),
@@ -95,51 +137,67 @@ void SummarizeList(const Codec& codec, const SummaryLayout& layout, const char* 
     }
     for (size_t sample = 0; sample < kSamplesPerList; ++sample) {
       const size_t entry = CombineHashes(sample, header.packed_list_id) % header.entry_count;
-      WritePackedId(ReadPackedId(codes, section.code_bits, entry), section.code_bits, sample,
-                    summary + section.samples_offset);
+      std::vector<uint64_t> codes = {entry_layout.ReadCode(bytes, entry)};
+      for (size_t slot = 0; slot < entry_layout.slot_count(); ++slot) {
+        codes.push_back(entry_layout.ReadSlot(bytes, entry, slot));
+      }
+      section.sample_layout.WriteEntry(codes, sample, summary + section.samples_offset);
     }
   }
 }
 
-// The conditions on one attribute, applied to the summaries of lists. With matching updates, they
-// accept every entry, since any list may have such a row.
+// One condition, applied to the summaries of lists. Its buckets count every entry that it accepts.
 class SummaryCondition {
  public:
   SummaryCondition(const ColumnFilter& filter, const ColumnSection& section)
-      : filter_(&filter), section_(section) {
-    if (filter.has_matching_updates) buckets_ = (uint64_t{1} << section.bucket_count) - 1;
+      : filter_(&filter), section_(&section) {
+    const pb::AttributeColumn& column = *section.column;
+    // Any entry may have been updated.
+    const bool accepts_any_entry = filter.has_matching_updates || filter.is_negated ||
+                                   (filter.accepts_null && MayHaveNulls(column) &&
+                                    (filter.is_on_lists || !column.has_has_nulls()));
+    if (accepts_any_entry) {
+      buckets_ = filter.is_on_lists ? section.GetExtraBucketMask()
+                                    : (uint64_t{1} << section.bucket_count) - 1;
+      omits_nulls_ = !column.has_has_nulls();
+      return;
+    }
+    if (filter.accepts_null && !filter.is_on_lists) buckets_ = section.GetExtraBucketMask();
     for (const CodeRange& range : filter.ranges) {
       buckets_ |= (uint64_t{2} << section.GetBucket(range.upper)) -
                   (uint64_t{1} << section.GetBucket(range.lower + 1));
     }
   }
 
-  // The share of the buckets that have an accepted code.
   float SumBuckets(const char* summary) const {
     uint64_t sum = 0;
     for (uint64_t rest = buckets_; rest != 0; rest &= rest - 1) {
       const uint64_t level =
-          ReadPackedId(summary + section_.levels_offset, kLevelBits, std::countr_zero(rest));
+          ReadPackedId(summary + section_->levels_offset, kLevelBits, std::countr_zero(rest));
       sum += level * level;
     }
     const float share = static_cast<float>(sum) / (kMaxLevel * kMaxLevel);
-    return filter_->has_matching_updates ? std::max(share, kMinAssumedFill) : share;
+    return omits_nulls_ ? std::max(share, kMinAssumedFill) : share;
   }
 
-  bool IsSampleInBuckets(const char* summary, size_t sample) const {
-    const uint64_t code = section_.ReadSample(summary, sample);
-    return code > 0 && (buckets_ >> section_.GetBucket(code) % kMaxBucketCount & 1) != 0;
+  // How often SumBuckets counts the entry of `sample`.
+  int CountSampleBuckets(const char* summary, size_t sample) const {
+    if (omits_nulls_) return 1;
+    return std::popcount(
+        buckets_ & section_->GetBucketMask(section_->sample_layout, GetSamples(summary), sample));
   }
 
   bool AcceptsSample(const char* summary, size_t sample) const {
-    return filter_->has_matching_updates ||
-           filter_->ContainsCode(section_.ReadSample(summary, sample));
+    return filter_->MatchesEntry(section_->sample_layout, GetSamples(summary), sample);
   }
 
  private:
+  const char* GetSamples(const char* summary) const { return summary + section_->samples_offset; }
+
   const ColumnFilter* filter_;
-  ColumnSection section_;
+  const ColumnSection* section_;
   uint64_t buckets_ = 0;
+  bool omits_nulls_ = false;
 };
 
 // Of the samples that lie in the buckets of their list's bound, and of those that match.
@@ -156,8 +214,9 @@ struct GroupSummary {
     const auto value_column = summary[0] == 0 ? std::nullopt : std::optional(summary[0] - 1);
     if (summary.size() != layout.GetGroupBytes(block.list_count(), value_column)) return;
     bytes = summary.data();
-    for (const ColumnFilter& column : filter.columns()) {
-      if (column.column_index != value_column) continue;
+    for (const uint32_t index : filter.root().condition_indices) {
+      const ColumnFilter& column = filter.conditions()[index];
+      if (column.column_index != value_column || column.has_matching_updates) continue;
       value_filter = &column;
       code_bounds = bytes + layout.GetListOffset(block.list_count());
       code_bits = layout.sections[column.column_index].code_bits;
@@ -189,27 +248,79 @@ struct GroupSummary {
   size_t code_bits = 0;
 };
 
-// Returns the least share that the histogram of a condition allows.
-float BoundEligibleShare(std::span<const SummaryCondition> conditions, const char* summary,
-                         SampleCounts& samples) {
-  float bound = HUGE_VALF;
-  const SummaryCondition* tightest = conditions.data();
-  for (const SummaryCondition& condition : conditions) {
-    if (const float share = condition.SumBuckets(summary); share < bound) {
-      bound = share;
-      tightest = &condition;
+// Applies a filter to the summaries of lists.
+class SummaryFilter {
+ public:
+  SummaryFilter(const CodeFilter& filter, const SummaryLayout& layout) : filter_(filter) {
+    for (const ColumnFilter& condition : filter.conditions()) {
+      conditions_.emplace_back(condition, layout.sections[condition.column_index]);
+      update_rates_.push_back(condition.has_matching_updates ? condition.row_share : 0);
+    }
+    for (const uint32_t index : filter.root().condition_indices) {
+      if (update_rates_[index] > 0) updated_share_ *= std::exchange(update_rates_[index], 1);
     }
   }
-  for (size_t sample = 0; bound > 0 && sample < kSamplesPerList; ++sample) {
-    if (!tightest->IsSampleInBuckets(summary, sample)) continue;
-    ++samples.trial_count;
-    const auto accepts_sample = [&](const auto& other) {
-      return other.AcceptsSample(summary, sample);
-    };
-    if (std::ranges::all_of(conditions, accepts_sample)) ++samples.match_count;
+
+  // The factor of all shares for the updated conditions that every match meets. Samples could not
+  // resolve a small one. It is positive, since a share of 0 would exclude the list.
+  float GetUpdatedShare() const { return static_cast<float>(std::max(updated_share_, 1e-12)); }
+
+  // Returns the least share that the histograms allow.
+  float BoundEligibleShare(const char* summary, SampleCounts& samples) {
+    cover_.clear();
+    const float bound = AppendCover(filter_.root(), summary);
+    for (size_t sample = 0; bound > 0 && sample < kSamplesPerList; ++sample) {
+      int count = 0;
+      for (const SummaryCondition* condition : cover_) {
+        count += condition != nullptr ? condition->CountSampleBuckets(summary, sample) : 1;
+      }
+      if (count == 0) continue;
+      samples.trial_count += static_cast<float>(count);
+      samples.match_count += static_cast<float>(filter_.root().ComputeProbability([&](size_t i) {
+        if (update_rates_[i] > 0) return update_rates_[i];
+        return conditions_[i].AcceptsSample(summary, sample) ? 1.0 : 0.0;
+      }));
+    }
+    return bound;
   }
-  return bound;
-}
+
+ private:
+  // Appends to `cover_` conditions of which every match of `node` meets one: those of all operands
+  // of a disjunction, and of the rarest operand of a conjunction. Returns the sum of their buckets.
+  float AppendCover(const FilterNode& node, const char* summary) {
+    const auto begin = std::ssize(cover_);
+    float bound = node.is_disjunction ? 0 : HUGE_VALF;
+    const auto add_operand = [&](ptrdiff_t operand_begin, float share) {
+      if (node.is_disjunction) {
+        bound += share;
+      } else if (share < bound) {
+        bound = share;
+        cover_.erase(cover_.begin() + begin, cover_.begin() + operand_begin);
+      } else {
+        cover_.resize(operand_begin);
+      }
+    };
+    for (const uint32_t index : node.condition_indices) {
+      cover_.push_back(&conditions_[index]);
+      add_operand(std::ssize(cover_) - 1, conditions_[index].SumBuckets(summary));
+    }
+    for (const FilterNode& child : node.children) {
+      const auto operand_begin = std::ssize(cover_);
+      add_operand(operand_begin, AppendCover(child, summary));
+    }
+    if (bound < HUGE_VALF) return bound;
+    cover_.push_back(nullptr);
+    return kMinAssumedFill;
+  }
+
+  const CodeFilter& filter_;
+  std::vector<SummaryCondition> conditions_;
+  // By condition. If positive, it replaces the test of a sample, whose entry may have been updated.
+  std::vector<double> update_rates_;
+  double updated_share_ = 1;
+  // Null stands for an empty conjunction.
+  std::vector<const SummaryCondition*> cover_;
+};
 
 // One standard error below the observed rate: an overestimate would lower the recall of every query
 // with this filter.
@@ -289,10 +400,7 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
                             std::span<const GroupBlock* const> blocks,
                             std::vector<ScoredList>& lists, std::vector<float>& shares) {
   const SummaryLayout layout(codec.ToProto().attributes());
-  std::vector<SummaryCondition> conditions;
-  for (const ColumnFilter& column : filter.columns()) {
-    conditions.emplace_back(column, layout.sections[column.column_index]);
-  }
+  SummaryFilter summary_filter(filter, layout);
   std::vector<GroupSummary> groups;
   groups.reserve(blocks.size());
   for (const GroupBlock* block : blocks) groups.emplace_back(*block, layout, filter);
@@ -310,8 +418,9 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     if (group.ExcludesValueList(id - group.first_list)) continue;
     const size_t offset = layout.GetListOffset(id - group.first_list);
     SampleCounts samples;
-    const float bound =
-        group.bytes == nullptr ? 1 : BoundEligibleShare(conditions, &group.bytes[offset], samples);
+    const float bound = group.bytes == nullptr
+                            ? 1
+                            : summary_filter.BoundEligibleShare(&group.bytes[offset], samples);
     group.samples.trial_count += samples.trial_count;
     group.samples.match_count += samples.match_count;
     if (bound == 0 && group.value_filter != nullptr) continue;
@@ -329,12 +438,7 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     match_rates[i] = (match_count + kPriorMatchCount) / (trial_count + prior_trial_count);
   }
   if (filter.IsFragmented()) CorrectMatchRatesByRank(list_samples, match_rates);
-  float updated_share = 1;
-  for (const ColumnFilter& column : filter.columns()) {
-    if (column.has_matching_updates) updated_share *= static_cast<float>(column.row_share);
-  }
-  // A share of 0 would exclude the list.
-  updated_share = std::clamp(updated_share, 1e-12F, 1.0F);
+  const float updated_share = summary_filter.GetUpdatedShare();
   for (size_t i = 0; i < shares.size(); ++i) shares[i] *= match_rates[i] * updated_share;
 }
 

@@ -59,14 +59,18 @@ TEST(GroupSummaryTest, SharesEstimateTheEligibleEntriesAndExcludeNone) {
                    std::vector<uint16_t>(kListCount));
   block.set_attribute_summary(SummarizeAttributes(codec, lists, /*value_column=*/std::nullopt));
 
-  const std::vector<ColumnFilter> filters[] = {{{0, {{0, 1}}}},
-                                               {{1, {{100, 1100}}}},
-                                               {{1, {{0, 313}, {9000, 10'000}}}},
-                                               {{2, {{UINT64_MAX / 2, kMaxCodes[2]}}}},
-                                               {{0, {{1, 3}}}, {1, {{0, 5000}}}}};
-  for (const std::vector<ColumnFilter>& conditions : filters) {
+  struct Condition {
+    int column_index;
+    std::vector<CodeRange> ranges;
+  };
+  const std::vector<Condition> filters[] = {{{0, {{0, 1}}}},
+                                            {{1, {{100, 1100}}}},
+                                            {{1, {{0, 313}, {9000, 10'000}}}},
+                                            {{2, {{UINT64_MAX / 2, kMaxCodes[2]}}}},
+                                            {{0, {{1, 3}}}, {1, {{0, 5000}}}}};
+  for (const std::vector<Condition>& conditions : filters) {
     CodeFilter filter;
-    for (const ColumnFilter& column : conditions) {
+    for (const Condition& column : conditions) {
       filter.AddCondition(codec.ToProto().attributes(), column.column_index, column.ranges);
     }
     std::vector<float> shares;

@@ -15,7 +15,7 @@ namespace flashvec {
 class CodeFilter;
 
 using AttributeTag = uint8_t;
-// That of an updated attribute, whose value depends on the revision.
+// That of a list, and of an updated attribute, whose value depends on the revision.
 inline constexpr AttributeTag kAnyValueTag = 255;
 
 AttributeTag ComputeAttributeTag(const pb::AttributeColumn& column, std::string_view key);

@@ -7,6 +7,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/encoding/attribute_layout.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
 #include "index/encoding/residual_format.h"
@@ -47,16 +48,10 @@ absl::Status ValidateFields(const pb::Codec& proto) {
                                proto.dimension()));
   }
   for (const pb::AttributeColumn& column : proto.attributes()) {
-    const uint64_t key_count = column.keys_size();
-    // The key of an integer is a type byte and 8 more.
-    const auto is_valid_key = [&](const std::string& key) {
-      return column.is_integer_range() ? key.size() == 9 && key[0] == 'i' : !key.empty();
-    };
-    if (column.max_code() == 0 || !std::ranges::all_of(column.keys(), is_valid_key) ||
-        key_count != (column.is_integer_range() ? 1 : column.max_code())) {
+    if (!IsValidAttributeColumn(column)) {
       return absl::InvalidArgumentError(
           absl::StrFormat("attribute '%s' has a malformed key, or %d keys for max_code %d",
-                          column.name(), key_count, column.max_code()));
+                          column.name(), column.keys_size(), column.max_code()));
     }
   }
   if (!IsValidIdWidth(proto.id_bits())) {

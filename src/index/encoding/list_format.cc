@@ -8,6 +8,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
+#include "index/encoding/attribute_layout.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
 #include "index/encoding/raw_encoding.h"
@@ -30,11 +31,13 @@ void WriteIds(const Codec& codec, std::span<const ListEntry> entries, std::span<
 void WriteAttributeCodes(const Codec& codec, std::span<const ListEntry> entries,
                          std::span<const uint64_t> codes, std::span<char> list) {
   const auto& columns = codec.ToProto().attributes();
+  const size_t codes_per_row = CountCodesPerRow(columns);
   for (int column = 0; column < columns.size(); ++column) {
-    const size_t code_bits = GetIdWidth(columns[column].max_code());
+    const AttributeLayout layout(columns[column], codec.list_capacity());
+    const size_t first_index = GetFirstCodeIndex(columns, column);
     for (size_t i = 0; i < entries.size(); ++i) {
-      WritePackedId(codes[size_t{entries[i].row} * columns.size() + column], code_bits, i,
-                    &list[codec.layout().attribute_offsets[column]]);
+      layout.WriteEntry(codes.subspan(entries[i].row * codes_per_row + first_index), i,
+                        &list[codec.layout().attribute_offsets[column]]);
     }
   }
 }
@@ -82,7 +85,8 @@ void EncodeList(const Codec& version_codec, uint64_t list_set_id, ListId list_id
                     .entry_count = static_cast<uint32_t>(entries.size()),
                     .primary_count = static_cast<uint32_t>(primary_count)};
   const Codec& codec = version_codec.GetListCodec(header);
-  CHECK_EQ(attribute_codes.size(), vectors.row_count() * codec.ToProto().attributes_size());
+  CHECK_EQ(attribute_codes.size(),
+           vectors.row_count() * CountCodesPerRow(codec.ToProto().attributes()));
   CHECK_EQ(list.size(), codec.list_bytes());
   CHECK_LE(entries.size(), codec.list_capacity());
   std::vector<ListEntry> sorted(entries.begin(), entries.end());

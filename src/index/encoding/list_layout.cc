@@ -4,6 +4,7 @@
 
 #include <isa-l/crc.h>
 
+#include "index/encoding/attribute_layout.h"
 #include "index/encoding/packed_ids.h"
 #include "index/encoding/residual_format.h"
 #include "util/hash.h"
@@ -30,7 +31,7 @@ ListLayout ComputeListLayout(const pb::Codec& codec) {
   size_t end_offset = layout.ids_offset + GetPackedIdBytes(capacity, codec.id_bits());
   for (const pb::AttributeColumn& column : codec.attributes()) {
     layout.attribute_offsets.push_back(end_offset);
-    end_offset += GetPackedIdBytes(capacity, GetIdWidth(column.max_code()));
+    end_offset += AttributeLayout(column, capacity).byte_count();
   }
   if (!codec.attributes().empty()) end_offset += kPackedIdPadding;
   layout.required_bytes =

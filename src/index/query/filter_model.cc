@@ -171,8 +171,8 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
     log_budget =
         std::max(log_budget, InterpolateLogBudget(model, kind, uses_value_lists, k, features));
   };
-  for (const ColumnFilter& column : filter.columns()) add_kind(column.column_index);
-  if (filter.columns().size() > 1) add_kind(kConjunctionKind);
+  for (const ColumnFilter& column : filter.conditions()) add_kind(column.column_index);
+  if (filter.conditions().size() > 1) add_kind(kConjunctionKind);
   const bool adds_margin =
       filter.IsFragmented() || (!uses_value_lists && IsOutsideRegion(features));
   if (log_budget) return RoundListCount(*log_budget + (adds_margin ? kUncalibratedLogMargin : 0));
@@ -182,7 +182,7 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
 bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
                          bool uses_value_lists, size_t k, const FilterFeatures& features) {
   const uint32_t kind =
-      filter.columns().size() > 1 ? kConjunctionKind : filter.columns().front().column_index;
+      filter.conditions().size() != 1 ? kConjunctionKind : filter.conditions().front().column_index;
   for (const pb::FilterKnot& knot : model.filter_knots()) {
     if (knot.kind() != kind || knot.uses_value_lists() != uses_value_lists || knot.k() < k) {
       continue;

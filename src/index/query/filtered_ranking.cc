@@ -117,14 +117,10 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   return WidenForBudget();
 }
 
-double FilteredRanking::GetRowShare() const {
-  double row_share = 1;
-  for (const ColumnFilter& column : query_.filter->columns()) row_share *= column.row_share;
-  return row_share;
-}
+double FilteredRanking::GetRowShare() const { return query_.filter->EstimateRowShare(); }
 
 bool FilteredRanking::HasSeveralRanges() const {
-  return std::ranges::any_of(query_.filter->columns(),
+  return std::ranges::any_of(query_.filter->conditions(),
                              [](const ColumnFilter& column) { return column.ranges.size() > 1; });
 }
 

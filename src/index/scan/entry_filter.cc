@@ -11,32 +11,35 @@ namespace {
 
 // Has no branch on the outcome, which is unpredictable.
 template <typename Predicate>
-void KeepPositions(const char* codes, size_t code_bits, Predicate accepts_code,
-                   std::vector<uint32_t>& positions) {
+void KeepPositions(Predicate keeps_position, std::vector<uint32_t>& positions) {
   uint32_t* end = positions.data();
   for (const uint32_t position : positions) {
     *end = position;
-    end += accepts_code(ReadPackedId(codes, code_bits, position)) ? 1 : 0;
+    end += keeps_position(position) ? 1 : 0;
   }
   positions.resize(end - positions.data());
 }
 
-// Calls `visit` with the fastest equivalent of column.ContainsCode.
-void VisitCodePredicate(const ColumnFilter& column, auto visit) {
-  if (column.ranges.size() == 1) {
-    visit([range = column.ranges[0]](uint64_t code) {
-      return range.upper - code < range.upper - range.lower;
+// Calls `visit` with the fastest equivalent of condition.MatchesEntry for the positions of `list`.
+void VisitEntryPredicate(const Codec& codec, const char* list, const ColumnFilter& condition,
+                         auto visit) {
+  const AttributeLayout layout(codec.ToProto().attributes(condition.column_index),
+                               codec.list_capacity());
+  const char* bytes = list + codec.layout().attribute_offsets[condition.column_index];
+  const bool tests_only_ranges = !condition.is_on_lists && !condition.accepts_null;
+  if (tests_only_ranges && condition.ranges.size() == 1) {
+    visit([layout, bytes, range = condition.ranges[0]](uint32_t position) {
+      return range.upper - layout.ReadCode(bytes, position) < range.upper - range.lower;
+    });
+  } else if (tests_only_ranges && !condition.code_bitmap.empty()) {
+    visit([layout, bytes, bitmap = std::span(condition.code_bitmap)](uint32_t position) {
+      return ColumnFilter::TestBit(bitmap, layout.ReadCode(bytes, position));
     });
   } else {
-    visit([&column](uint64_t code) { return column.ContainsCode(code); });
+    visit([layout, bytes, &condition](uint32_t position) {
+      return condition.MatchesEntry(layout, bytes, position);
+    });
   }
-}
-
-// The packed codes, and their width in bits.
-std::pair<const char*, size_t> GetColumnCodes(const Codec& codec, const ColumnFilter& column,
-                                              const char* list) {
-  return {list + codec.layout().attribute_offsets[column.column_index],
-          GetIdWidth(codec.ToProto().attributes(column.column_index).max_code())};
 }
 
 }  // namespace
@@ -46,46 +49,68 @@ size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, co
   entry_count_ = entry_count;
   positions_.resize(entry_count);
   std::iota(positions_.begin(), positions_.end(), 0);
-  for (const ColumnFilter& column : filter.columns()) {
-    if (column.has_matching_updates) continue;
-    const auto [codes, bits] = GetColumnCodes(codec, column, list);
-    VisitCodePredicate(
-        column, [&](auto accepts_code) { KeepPositions(codes, bits, accepts_code, positions_); });
-  }
-  // Last, because a lookup costs more than the test of a code.
-  for (const ColumnFilter& column : filter.columns()) {
-    if (column.updates != nullptr) ApplyUpdatedColumn(codec, column, filter.revision(), list);
-  }
+  ApplyNode({codec, filter, list}, filter.root(), /*kept_outcome=*/true, /*depth=*/0, positions_);
   return positions_.size();
 }
 
-void EntryFilter::ApplyUpdatedColumn(const Codec& codec, const ColumnFilter& column,
-                                     uint64_t revision, const char* list) {
-  const size_t id_bits = codec.id_bits();
-  const char* packed_ids = list + codec.layout().ids_offset;
-  ids_.resize(positions_.size());
-  std::ranges::transform(positions_, ids_.begin(), [=](uint32_t position) {
+void EntryFilter::ApplyNode(const Scan& scan, const FilterNode& node, bool kept_outcome,
+                            size_t depth, std::vector<uint32_t>& positions) {
+  // Successive operands find the entries that meet a conjunction, or that fail a disjunction.
+  if (kept_outcome == node.is_disjunction) {
+    if (undecided_positions_.size() <= depth) undecided_positions_.resize(depth + 1);
+    std::vector<uint32_t>& removed = undecided_positions_[depth] = positions;
+    ApplyNode(scan, node, !kept_outcome, depth + 1, removed);
+    removed.push_back(UINT32_MAX);
+    const uint32_t* next_removed = removed.data();
+    const auto keeps_position = [&next_removed](uint32_t position) {
+      const bool is_kept = position != *next_removed;
+      next_removed += is_kept ? 0 : 1;
+      return is_kept;
+    };
+    return KeepPositions(keeps_position, positions);
+  }
+  for (const uint32_t index : node.condition_indices) {
+    const ColumnFilter& condition = scan.filter.conditions()[index];
+    // The codes decide only if no update can have given an entry the kept outcome.
+    if (kept_outcome ? condition.has_matching_updates : condition.updates != nullptr) continue;
+    VisitEntryPredicate(scan.codec, scan.list, condition, [&](auto matches) {
+      KeepPositions([=](uint32_t position) { return matches(position) == kept_outcome; },
+                    positions);
+    });
+  }
+  for (const FilterNode& child : node.children) {
+    ApplyNode(scan, child, kept_outcome, depth, positions);
+  }
+  // Last, because a lookup costs more than the test of a code.
+  for (const uint32_t index : node.condition_indices) {
+    const ColumnFilter& condition = scan.filter.conditions()[index];
+    if (condition.updates == nullptr) continue;
+    ApplyUpdatedCondition(scan, condition, kept_outcome, positions);
+  }
+}
+
+void EntryFilter::ApplyUpdatedCondition(const Scan& scan, const ColumnFilter& condition,
+                                        bool kept_outcome, std::vector<uint32_t>& positions) {
+  const size_t id_bits = scan.codec.id_bits();
+  const char* packed_ids = scan.list + scan.codec.layout().ids_offset;
+  ids_.resize(positions.size());
+  std::ranges::transform(positions, ids_.begin(), [=](uint32_t position) {
     return ReadPackedId(packed_ids, id_bits, position);
   });
-  column.updates->latest_updates().FindValues(ids_, updates_);
-  for (const auto [index, update] : updates_) column.updates->PrefetchKey(update);
+  condition.updates->latest_updates().FindValues(ids_, updates_);
+  for (const auto [index, update] : updates_) condition.updates->PrefetchKey(update);
 
-  const auto [codes, bits] = GetColumnCodes(codec, column, list);
-  is_accepted_.resize(positions_.size());
-  VisitCodePredicate(column, [&](auto accepts_code) {
-    std::ranges::transform(positions_, is_accepted_.begin(), [=](uint32_t position) {
-      return accepts_code(ReadPackedId(codes, bits, position));
-    });
+  is_accepted_.resize(positions.size());
+  VisitEntryPredicate(scan.codec, scan.list, condition, [&](auto matches) {
+    std::ranges::transform(positions, is_accepted_.begin(), matches);
   });
   for (const auto [index, update] : updates_) {
-    const auto key = column.updates->FindKey(update, /*after_revision=*/0, revision);
-    if (key) is_accepted_[index] = column.ContainsKey(*key) ? 1 : 0;
+    const auto key =
+        condition.updates->FindKey(update, /*after_revision=*/0, scan.filter.revision());
+    if (key) is_accepted_[index] = condition.MatchesKey(*key) ? 1 : 0;
   }
-  size_t count = 0;
-  for (size_t i = 0; i < positions_.size(); count += is_accepted_[i++]) {
-    positions_[count] = positions_[i];
-  }
-  positions_.resize(count);
+  const uint32_t* is_accepted = is_accepted_.data();
+  KeepPositions([&](uint32_t) { return (*is_accepted++ != 0) == kept_outcome; }, positions);
 }
 
 const char* EntryFilter::CompactEntries(const Codec& codec, const char* list, float* distances) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <vector>
 
 #include "index/encoding/codec.h"
@@ -12,6 +13,7 @@ namespace flashvec {
 
 class CodeFilter;
 struct ColumnFilter;
+struct FilterNode;
 
 // Not thread-safe. Allocates only while its buffers grow.
 class EntryFilter {
@@ -28,11 +30,22 @@ class EntryFilter {
   const std::vector<uint32_t>& positions() const { return positions_; }
 
  private:
-  void ApplyUpdatedColumn(const Codec& codec, const ColumnFilter& column, uint64_t revision,
-                          const char* list);
+  struct Scan {
+    const Codec& codec;
+    const CodeFilter& filter;
+    const char* list;
+  };
+
+  // These reduce `positions` to the entries for which the outcome is `kept_outcome`.
+  void ApplyNode(const Scan& scan, const FilterNode& node, bool kept_outcome, size_t depth,
+                 std::vector<uint32_t>& positions);
+  void ApplyUpdatedCondition(const Scan& scan, const ColumnFilter& condition, bool kept_outcome,
+                             std::vector<uint32_t>& positions);
 
   std::vector<uint32_t> positions_;
-  // The buffers of ApplyUpdatedColumn.
+  // By depth. References to a deque's elements survive its growth.
+  std::deque<std::vector<uint32_t>> undecided_positions_;
+  // The buffers of ApplyUpdatedCondition.
   std::vector<uint64_t> ids_;
   std::vector<uint32_t> is_accepted_;
   std::vector<ConcurrentIdMap::Match> updates_;

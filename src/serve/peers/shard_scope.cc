@@ -33,10 +33,10 @@ absl::StatusOr<std::unique_ptr<const CodeFilter>> PinnedVersion::CompileFilter(
         columns, delta->updates, delta->revision,
         result.EstimateUpdatedShares(columns, delta->updates, data().manifest().vector_count()));
   } else if (delta != nullptr) {
-    if (std::cmp_not_equal(request->updated_shares_size(), result.columns().size())) {
+    if (std::cmp_not_equal(request->updated_shares_size(), result.conditions().size())) {
       return absl::InvalidArgumentError(absl::StrFormat("updated_shares has %d values; expected %d",
                                                         request->updated_shares_size(),
-                                                        result.columns().size()));
+                                                        result.conditions().size()));
     }
     result.ApplyUpdates(columns, delta->updates, request->revision(), request->updated_shares());
   }
