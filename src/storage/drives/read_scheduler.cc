@@ -1,6 +1,7 @@
 #include "storage/drives/read_scheduler.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <ranges>
 #include <utility>
 
@@ -223,10 +224,16 @@ void ReadScheduler::PollKernel() {
   io_queue_->Poll(completions_);
   for (const auto& [tag, result] : completions_) {
     Transfer& transfer = *static_cast<Transfer*>(tag);
+    // The device's queue was full. If it stays so, the transfer becomes overdue.
+    if (result == -EAGAIN || result == -EINTR) {
+      io_queue_->AddRead({transfer.drive, GetOffset(transfer.blocks.front().address)},
+                         transfer.buffer, &transfer);
+      continue;
+    }
     transfer.result = static_cast<int32_t>(result);
     --queues_[transfer.drive].in_flight_count;
+    --in_flight_count_;
   }
-  in_flight_count_ -= completions_.size();
   completions_.clear();
 }
 

@@ -57,5 +57,44 @@ TEST(ReadSchedulerTest, AioReadersTogetherDoNotFillTheQueueOfAHungDevice) {
   EXPECT_LT(read_count, request_limit);
 }
 
+// Completes the first three attempts with EAGAIN.
+class CongestedQueue : public IoQueue {
+ public:
+  explicit CongestedQueue(std::vector<DriveLocation>& attempts) : attempts_(attempts) {}
+
+  void AddRead(const DriveLocation& location, std::span<char> buffer, void* tag) override {
+    attempts_.push_back(location);
+    completions_.push_back({tag, attempts_.size() <= 3 ? -EAGAIN : std::ssize(buffer)});
+  }
+  void Poll(std::vector<IoCompletion>& completions) override {
+    completions = std::exchange(completions_, {});
+  }
+
+ private:
+  std::vector<DriveLocation>& attempts_;
+  std::vector<IoCompletion> completions_;
+};
+
+TEST(ReadSchedulerTest, RepeatsAReadThatCompletesWithEagain) {
+  TestDrives drives(2, 4 * kDrivePageBytes);
+  std::vector<DriveLocation> attempts;
+  ReadScheduler scheduler(drives.array(), DriveReaderOptions(),
+                          std::make_unique<ReadBufferPool>(kMaxReadBytes),
+                          std::make_unique<CongestedQueue>(attempts));
+  const DriveLocation location{1, 2 * kDrivePageBytes};
+  absl::Status read_status = absl::UnknownError("on_read was not called");
+  ASSERT_OK(scheduler.Submit(
+      {.locations = {&location, 1},
+       .read_bytes = kDrivePageBytes,
+       .on_read = [&](size_t, const auto& data, std::string_view) { read_status = data.status(); },
+       .on_done = [](const absl::Status&, const ReadCost&) {}},
+      Clock::now()));
+  while (scheduler.Poll(Clock::now())) {
+  }
+  EXPECT_OK(read_status);
+  EXPECT_EQ(attempts, std::vector(4, location));
+  EXPECT_EQ(drives.array().GetStatistics()[1].error_count, 0U);
+}
+
 }  // namespace
 }  // namespace flashvec
