@@ -1,17 +1,22 @@
-"""SIGTERM of a node that has admitted queries."""
+"""SIGTERM of a node that has admitted queries, or waits for the store."""
 
 import os
 import signal
 import socket
+import time
 
 import grpc
 
 from flashvec._connection import Credentials
 from flashvec.v1.search_pb2 import SearchRequest
-from harness import generate_dataset
+from harness import generate_dataset, wait_until
+from harness.served_index import ServedIndex
+from serving_faults.proxied_cluster import ProxiedCluster
 
 SEARCH_METHOD = "/flashvec.v1.SearchService/Search"
 TIMEOUT_SECONDS = 16
+# Shorter than one attempt of a stalled S3 request.
+SHUTDOWN_TIMEOUT_SECONDS = 15
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 SETTINGS, GOAWAY = 4, 7
 
@@ -68,3 +73,17 @@ def test_first_goaway_admits_the_calls_that_are_in_flight(start_cluster):
         os.kill(cluster.get_pid("node0"), signal.SIGTERM)
         last_stream_id = int.from_bytes(read_until_frame(stream, GOAWAY)[:4])
         assert last_stream_id == 2**31 - 1
+
+
+def test_loading_node_exits_after_sigterm_during_a_store_outage(tmp_path):
+    with ProxiedCluster(tmp_path, nodes=3, workers=1, drives_per_node=1) as cluster:
+        index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+        index.build_version()
+        version = index.build_version(publish=False)
+        with cluster.disconnect_store("node1"):
+            cluster.spawn("publish", index.name, version)
+            wait_until(lambda: index.get_version_states()[version] != "STORED")
+            # The duration of the outage before SIGTERM, in which node1 requests the manifest.
+            time.sleep(3)
+            os.kill(cluster.get_pid("node1"), signal.SIGTERM)
+            wait_until(lambda: not cluster.is_running("node1"), timeout=SHUTDOWN_TIMEOUT_SECONDS)

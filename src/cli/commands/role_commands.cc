@@ -10,6 +10,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
 #include "cli/monitoring/endpoints.h"
+#include "storage/objects/s3_http_client.h"
 #include "util/open_files.h"
 #include "util/status_macros.h"
 
@@ -17,6 +18,9 @@ namespace flashvec {
 namespace {
 
 sem_t shutdown_requests;
+
+// How long after the signal S3 requests may continue, for example to abort multipart uploads.
+constexpr std::chrono::seconds kStoreGracePeriod(5);
 
 // The first SIGTERM or SIGINT ends WaitForShutdownSignal, and a repetition kills the process.
 void InstallShutdownHandler() {
@@ -32,6 +36,7 @@ void WaitForShutdownSignal() {
   while (sem_wait(&shutdown_requests) != 0) {
   }
   spdlog::info("shutting down");
+  CancelS3RequestsAt(Clock::now() + kStoreGracePeriod);
 }
 
 // What every role needs.

@@ -323,6 +323,10 @@ class S3Store final : public ArrowStore {
     return client_.DeleteObject(path);
   }
 
+  absl::StatusOr<bool> RetainsDeletedObjects() override {
+    return client_.RetainsDeletedObjects(root());
+  }
+
   uint64_t max_object_bytes() const override { return max_object_bytes_; }
 
  private:

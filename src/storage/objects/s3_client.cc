@@ -1,5 +1,6 @@
 #include "storage/objects/s3_client.h"
 
+#include <algorithm>
 #include <memory>
 #include <sstream>
 #include <string>
@@ -14,6 +15,8 @@
 #include <aws/s3/S3Client.h>
 #include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
+#include <aws/s3/model/GetBucketLifecycleConfigurationRequest.h>
+#include <aws/s3/model/GetBucketVersioningRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 #include <aws/s3/model/PutObjectRequest.h>
 
@@ -125,18 +128,26 @@ std::pair<std::string, std::string> SplitPath(std::string_view path) {
   return absl::StrSplit(path, absl::MaxSplits('/', 1));
 }
 
+bool ExpiresNoncurrentVersions(const model::LifecycleRule& rule, std::string_view key_prefix) {
+  const model::LifecycleRuleFilter& filter = rule.GetFilter();
+  return rule.GetStatus() == model::ExpirationStatus::Enabled &&
+         rule.NoncurrentVersionExpirationHasBeenSet() &&
+         rule.GetNoncurrentVersionExpiration().GetNewerNoncurrentVersions() == 0 &&
+         !filter.TagHasBeenSet() && filter.GetAnd().GetTags().empty() &&
+         key_prefix.starts_with(filter.GetPrefix()) &&
+         key_prefix.starts_with(filter.GetAnd().GetPrefix());
+}
+
 }  // namespace
 
 S3Client::S3Client(const arrow::fs::FileSystem& filesystem)
     : client_(CreateClient(dynamic_cast<const arrow::fs::S3FileSystem&>(filesystem).options())) {}
 
 absl::Status S3Client::PutObjectIfAbsent(std::string_view path, std::string_view bytes) const {
-  using Aws::Utils::HashingUtils;
   const auto [bucket, key] = SplitPath(path);
   const auto body = std::make_shared<std::stringstream>(std::string(bytes));
   model::PutObjectRequest request;
   request.WithBucket(bucket).WithKey(key).WithIfNoneMatch("*");
-  request.SetContentMD5(HashingUtils::Base64Encode(HashingUtils::CalculateMD5(*body)));
   request.SetBody(body);
   const model::PutObjectOutcome outcome = client_->PutObject(request);
   if (outcome.IsSuccess()) return absl::OkStatus();
@@ -191,6 +202,29 @@ absl::Status S3Client::DeletePrefix(std::string_view path) const {
   return VisitPages(*client_, request, [&](const auto& objects) -> absl::StatusOr<bool> {
     RETURN_IF_ERROR(DeleteObjects(*client_, bucket, objects));
     return true;
+  });
+}
+
+absl::StatusOr<bool> S3Client::RetainsDeletedObjects(std::string_view path) const {
+  const auto [bucket, prefix] = SplitPath(absl::StrCat(path, "/"));
+  const auto versioning =
+      client_->GetBucketVersioning(model::GetBucketVersioningRequest().WithBucket(bucket));
+  if (!versioning.IsSuccess() && versioning.GetError().ShouldRetry()) {
+    return absl::UnavailableError(versioning.GetError().GetMessage());
+  }
+  if (!versioning.IsSuccess() ||
+      versioning.GetResult().GetStatus() != model::BucketVersioningStatus::Enabled) {
+    return false;
+  }
+  const auto lifecycle = client_->GetBucketLifecycleConfiguration(
+      model::GetBucketLifecycleConfigurationRequest().WithBucket(bucket));
+  if (!lifecycle.IsSuccess()) {
+    const auto& error = lifecycle.GetError();
+    if (error.ShouldRetry()) return absl::UnavailableError(error.GetMessage());
+    return error.GetResponseCode() == Aws::Http::HttpResponseCode::NOT_FOUND;
+  }
+  return std::ranges::none_of(lifecycle.GetResult().GetRules(), [&](const auto& rule) {
+    return ExpiresNoncurrentVersions(rule, prefix);
   });
 }
 

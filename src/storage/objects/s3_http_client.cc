@@ -1,6 +1,7 @@
 #include "storage/objects/s3_http_client.h"
 
 #include <algorithm>
+#include <atomic>
 #include <iterator>
 #include <limits>
 #include <memory>
@@ -15,12 +16,19 @@
 #include <aws/core/http/HttpResponse.h>
 #include <aws/core/http/curl/CurlHttpClient.h>
 #include <aws/core/http/standard/StandardHttpRequest.h>
+#include <aws/core/utils/HashingUtils.h>
+#include <curl/curl.h>
 
 namespace flashvec {
 namespace {
 
 namespace http = Aws::Http;
 using RateLimiter = Aws::Utils::RateLimits::RateLimiterInterface;
+
+// Every request blocks a thread, so the thread counts are the limit. Connections open on demand.
+constexpr unsigned kMaxConnectionCount = 4096;
+
+std::atomic<TimePoint> cancellation_time = TimePoint::max();
 
 std::string ReadBody(const http::HttpResponse& response) {
   Aws::IOStream& stream = response.GetResponseBody();
@@ -121,8 +129,40 @@ class S3HttpClient final : public http::CurlHttpClient {
                                        : Aws::Client::CoreErrors::NETWORK_CONNECTION);
       response->SetClientErrorMessage(absl::StrCat("the response with HTTP status ",
                                                    static_cast<int>(code), kGatewayErrorSuffix));
+    } else if (code == http::HttpResponseCode::INTERNAL_SERVER_ERROR ||
+               code == http::HttpResponseCode::BAD_GATEWAY ||
+               code == http::HttpResponseCode::GATEWAY_TIMEOUT) {
+      response->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
+      response->SetClientErrorMessage(absl::StrCat("HTTP status ", static_cast<int>(code)));
     }
     return response;
+  }
+
+ protected:
+  // curl calls the function about once a second while a connection stalls.
+  void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
+    const curl_xferinfo_callback should_abort = [](void*, curl_off_t, curl_off_t, curl_off_t,
+                                                   curl_off_t) {
+      return AreS3RequestsCancelled() ? 1 : 0;
+    };
+    curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, should_abort);
+    curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+  }
+};
+
+// A bucket with Object Lock refuses an upload without a checksum. The SDK would add one only with
+// the aws-chunked encoding, which several services reject.
+class S3HttpRequest final : public http::Standard::StandardHttpRequest {
+ public:
+  using StandardHttpRequest::StandardHttpRequest;
+
+  // The SDK calls this before it signs the headers.
+  void AddContentBody(const std::shared_ptr<Aws::IOStream>& body) override {
+    using Aws::Utils::HashingUtils;
+    StandardHttpRequest::AddContentBody(body);
+    if (GetMethod() != http::HttpMethod::HTTP_PUT) return;
+    const auto digest = body ? HashingUtils::CalculateMD5(*body) : HashingUtils::CalculateMD5("");
+    SetHeaderValue("content-md5", HashingUtils::Base64Encode(digest));
   }
 };
 
@@ -130,7 +170,9 @@ class S3HttpClientFactory final : public http::HttpClientFactory {
  public:
   std::shared_ptr<http::HttpClient> CreateHttpClient(
       const Aws::Client::ClientConfiguration& config) const override {
-    return std::make_shared<S3HttpClient>(config);
+    Aws::Client::ClientConfiguration client_config = config;
+    client_config.maxConnections = kMaxConnectionCount;
+    return std::make_shared<S3HttpClient>(client_config);
   }
 
   std::shared_ptr<http::HttpRequest> CreateHttpRequest(
@@ -142,7 +184,7 @@ class S3HttpClientFactory final : public http::HttpClientFactory {
   std::shared_ptr<http::HttpRequest> CreateHttpRequest(
       const http::URI& uri, http::HttpMethod method,
       const Aws::IOStreamFactory& stream_factory) const override {
-    auto request = std::make_shared<http::Standard::StandardHttpRequest>(uri, method);
+    auto request = std::make_shared<S3HttpRequest>(uri, method);
     request->SetResponseStreamFactory(stream_factory);
     return request;
   }
@@ -157,5 +199,9 @@ void InstallS3HttpClient() {
   http::SetHttpClientFactory(std::make_shared<S3HttpClientFactory>());
   http::InitHttp();
 }
+
+void CancelS3RequestsAt(TimePoint deadline) { cancellation_time = deadline; }
+
+bool AreS3RequestsCancelled() { return Clock::now() >= cancellation_time.load(); }
 
 }  // namespace flashvec

@@ -1,6 +1,7 @@
 #include "storage/objects/s3_retry.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include <absl/strings/match.h>
@@ -24,6 +25,7 @@ class RetryStrategy final : public arrow::fs::S3RetryStrategy {
             static_cast<int64_t>(1000 * options.timeout_seconds * options.max_attempts)) {}
 
   bool ShouldRetry(const AWSErrorDetail& error, int64_t retry_count) override {
+    if (AreS3RequestsCancelled()) return false;
     if (error.error_type != static_cast<int>(Aws::Client::CoreErrors::SLOW_DOWN)) {
       return (error.should_retry || error.message.ends_with(kGatewayErrorSuffix)) &&
              retry_count + 1 < max_attempts_;
@@ -54,7 +56,10 @@ std::shared_ptr<arrow::fs::S3RetryStrategy> CreateS3RetryStrategy(const S3Option
 }
 
 bool IsS3ThrottlingError(const absl::Status& error) {
-  return absl::StrContains(error.message(), "AWS Error SLOW_DOWN");
+  constexpr std::array kMarkers = {"AWS Error SLOW_DOWN", "HTTP status 429", "HTTP status 500",
+                                   "HTTP status 502",     "HTTP status 503", "HTTP status 504"};
+  return std::ranges::any_of(
+      kMarkers, [&](const char* marker) { return absl::StrContains(error.message(), marker); });
 }
 
 }  // namespace flashvec

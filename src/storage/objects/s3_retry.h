@@ -18,7 +18,8 @@ namespace flashvec {
 // times `timeout_seconds`.
 std::shared_ptr<arrow::fs::S3RetryStrategy> CreateS3RetryStrategy(const S3Options& options);
 
-// Whether `error` stems from a request that S3 answered with 503 or 429. Depends only on the
+// Whether `error` stems from a request that S3 answered with 429, 500, 502, 503 or 504, which
+// concern the service and not the caller. Depends only on the
 // message, so the error may have crossed a network.
 bool IsS3ThrottlingError(const absl::Status& error);
 
