@@ -417,5 +417,29 @@ INSTANTIATE_TEST_SUITE_P(CatalogSimulation, PlantedCloneBugTest,
                                            PlantedBug::kCountUnnamedProcessAsFenced,
                                            PlantedBug::kIgnoreGrantsToUnnamedProcesses));
 
+TEST(CatalogSimulationTest, AnUnwritableDiskDelaysNoChangeAndCountsInNoWriteQuorum) {
+  CatalogSimulation simulation(3, 0);
+  simulation.Run(seconds(10));
+  simulation.MakeDiskUnwritable("n0");
+  simulation.Run(seconds(1));
+  EXPECT_TRUE(AcknowledgesChange(simulation, kFencingDelay));
+  simulation.MakeDiskUnwritable("n1");
+  EXPECT_FALSE(AcknowledgesChange(simulation, seconds(30)));
+  EXPECT_THAT(simulation.ListServingNodes(), SizeIs(3));
+  EXPECT_OK(simulation.violation());
+}
+
+TEST(CatalogSimulationTest, ANodeWithAnUnwritableDiskMissesNoAcknowledgedChange) {
+  for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    CatalogSimulation simulation(GetCloneTolerantNodeCount(seed), seed);
+    if (seed % 3 == 1) simulation.EnableMembershipFaults();
+    if (seed % 3 == 2) simulation.EnableCloneFaults();
+    simulation.MakeDiskUnwritable(GetNodeName(static_cast<int>(seed % 5 % 2)));
+    simulation.RunWithRandomFaults(kFaultDuration);
+    ASSERT_OK(simulation.violation());
+  }
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -259,6 +259,7 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
       (!is_leader() || (HasOwnTerm() && now < confirmation_time_ + kLeaderGrantPeriod)));
   EncodeVersion(version_, *message.mutable_known_versions());
   EncodeVersion(applied_version_, *message.mutable_applied_versions());
+  EncodeVersion(unsaved_version_, *message.mutable_unsaved_versions());
   const NodeIdSet silent_members = ListMembersExcept(*records_.cluster, [&](const std::string& id) {
     return id == node_id_ || !IsSilent(id, now);
   });
@@ -321,6 +322,7 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   if (std::exchange(peer.incarnation, message.incarnation()) != message.incarnation()) {
     peer.known_version.reset();
     peer.applied_version.clear();
+    peer.unsaved_version.clear();
   }
   UpdateUnregisteredPeer(message);
   peer.role = message.role();
@@ -336,6 +338,7 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   peer.echoed_time = LeaseTime(Duration(message.echoed_time_ns()));
   peer.known_version = DecodeVersion(message.known_versions());
   peer.applied_version = DecodeVersion(message.applied_versions());
+  peer.unsaved_version = DecodeVersion(message.unsaved_versions());
   peer.silent_members = {message.silent_members().begin(), message.silent_members().end()};
   peer.has_granted_to_unnamed_process = message.has_granted_to_unnamed_process();
   if (!CoversVersion(version_, *peer.known_version)) return absl::OkStatus();

@@ -57,6 +57,7 @@ struct PeerReport {
   // Empty once a request has carried the records that the peer lacked.
   std::optional<CatalogVersion> known_version;
   CatalogVersion applied_version;
+  CatalogVersion unsaved_version;
   NodeIdSet silent_members;
   bool has_granted_to_unnamed_process = false;
 };
@@ -149,7 +150,12 @@ class CatalogReplica {
   // For nodes: until the result, `records` has every acknowledged change.
   LeaseTime ComputeLeaseExpiry() const;
   // For nodes: `version` is on the disk, and no query starts without it.
-  void MarkApplied(CatalogVersion version) { applied_version_ = std::move(version); }
+  void MarkApplied(CatalogVersion version) {
+    applied_version_ = std::move(version);
+    unsaved_version_.clear();
+  }
+  // For nodes: no query starts without `version`, but it could not be written to the disk.
+  void MarkUnsaved(CatalogVersion version) { unsaved_version_ = std::move(version); }
 
   // For leaders: etcd has confirmed the term, in answer to a request sent at `request_time`.
   void ConfirmLeadership(LeaseTime request_time) { confirmation_time_ = request_time; }
@@ -197,6 +203,7 @@ class CatalogReplica {
   uint64_t cluster_id_;
   uint64_t generation_ = 0;
   CatalogVersion applied_version_;
+  CatalogVersion unsaved_version_;
   std::map<std::string, PeerReport> peers_;
   // By node id and incarnation: when each process last reported that it is unfenced.
   std::map<std::pair<std::string, uint64_t>, LeaseTime> unfenced_receive_times_;

@@ -253,8 +253,18 @@ bool Acknowledgement::CheckCompletion(const CatalogReplica& leader, LeaseTime no
       leader.HasGrantedToUnnamedProcess(now) || leader.MayHaveMissedLeases(now)) {
     return false;
   }
-  // A member that has been down for longer than that causes no delay.
+  // A member that cannot write its disk forgets the change at a restart. If its process still ran
+  // after the quorum had the change, a successor gets no lease without it.
+  const auto serves_change = [&](const std::string& id) {
+    const PeerReport& report = leader.GetPeerReport(id);
+    return report.incarnation == GetMemberIncarnation(cluster, id) &&
+           report.echoed_time > *quorum_time_ && !report.has_granted_to_unnamed_process &&
+           FindRecordVersion(report.unsaved_version, kClusterRecordName).term == term_ &&
+           CoversVersion(report.unsaved_version, version_);
+  };
+  // A member that has been down for longer than kFencingDelay causes no delay.
   return std::ranges::all_of(ListLaggingMembers(leader), [&](const std::string& lagging_id) {
+    if (serves_change(lagging_id)) return true;
     return leader.IsSilent(lagging_id, now) &&
            leader.HasPeerQuorum(cluster, Quorum::kWrite, [&](const std::string& id) {
              return has_applied(id) && leader.GetPeerReport(id).silent_members.contains(lagging_id);

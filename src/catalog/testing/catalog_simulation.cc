@@ -167,6 +167,7 @@ void CatalogSimulation::RestoreEtcd(const Catalog& snapshot) {
 }
 
 void CatalogSimulation::EndFaults() {
+  unwritable_disks_.clear();
   cut_links_.clear();
   is_network_slow_ = false;
   is_etcd_full_ = false;
@@ -511,6 +512,7 @@ void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
   const CatalogRecords& records =
       bug_ == PlantedBug::kOldViewKeepsItsLease ? replica.records() : view.records;
   const CatalogVersion version = GetCatalogVersion(records);
+  if (unwritable_disks_.contains(name)) return replica.MarkUnsaved(version);
   auto& history = processes_.at(name).disk_history;
   const std::optional<CatalogRecords>& disk = history.back();
   if (bug_ != PlantedBug::kReportWithoutSaving && (!disk || GetCatalogVersion(*disk) != version)) {

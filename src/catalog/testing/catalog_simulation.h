@@ -55,6 +55,8 @@ class CatalogSimulation {
   // The random faults then include shutdowns, evictions, reboots, power failures of all machines,
   // and block-level clones of "n0" on both spare machines. "n0" is never one of two members.
   void EnableCloneFaults();
+  // The disk of `name` keeps its present catalog until EndFaults.
+  void MakeDiskUnwritable(const std::string& name) { unwritable_disks_.insert(name); }
   // Starts a process with the id and a copy of the disk of the process `original`.
   // A clone takes `original` for its own machine before a reboot.
   void StartCopy(const std::string& name, const std::string& original, bool is_clone = false);
@@ -182,6 +184,7 @@ class CatalogSimulation {
   std::vector<std::string> process_names_;
   std::vector<std::string> endpoint_names_;
   std::map<std::string, Process> processes_;
+  std::set<std::string> unwritable_disks_;
   // Pairs of a sender and a receiver.
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::multimap<Duration, Packet> packets_;

@@ -135,6 +135,11 @@ void NodeCatalog::MarkInstalled(const Snapshot& snapshot) {
   install_signal_.Notify();
 }
 
+absl::Status NodeCatalog::GetSaveStatus() const {
+  const std::lock_guard lock(mutex_);
+  return save_status_;
+}
+
 // After a failure, a process on another machine may need `remove-node --force` to get the vote.
 void NodeCatalog::SaveProcess(pb::NodeRecord& saved_process, bool has_stopped) {
   std::unique_lock lock(mutex_);
@@ -161,7 +166,19 @@ void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
     directory_.DeleteUnusedDenylists(GetSnapshot().records);
     retry.RecordAttempt(AddContext(directory_.WriteRecords(records), "cannot save the catalog"),
                         Clock::now());
-    if (!retry.error.ok()) continue;
+    lock.lock();
+    // Each attempt names another temporary file, which must not change the node record.
+    if (save_status_.ok() != retry.error.ok()) {
+      save_status_ = retry.error;
+      change_signal_.Notify();
+    }
+    lock.unlock();
+    if (!retry.error.ok()) {
+      sync_.Update([&](CatalogReplica& replica, LeaseTime) {
+        replica.MarkUnsaved(GetCatalogVersion(records));
+      });
+      continue;
+    }
     saved_version = GetCatalogVersion(records);
     sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MarkApplied(saved_version); });
   }

@@ -59,6 +59,9 @@ class NodeCatalog {
   // the previous one. A background thread then saves the records and reports them as applied.
   void MarkInstalled(const Snapshot& snapshot);
 
+  // Returns why the installed records are not in the state directory, if the last attempt failed.
+  absl::Status GetSaveStatus() const;
+
   // Reads `ref` from the disk, the store or a peer, and keeps a copy on the disk.
   absl::StatusOr<std::shared_ptr<const Denylist>> LoadDenylist(const pb::ObjectRef& ref);
 
@@ -78,6 +81,7 @@ class NodeCatalog {
   Snapshot latest_;
   uint64_t latest_generation_ = UINT64_MAX;
   Snapshot installed_;
+  absl::Status save_status_;
   // The latest ProcessSuccession::CreateRecord and role.
   pb::NodeRecord process_;
   bool lacks_vote_ = false;
