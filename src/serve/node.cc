@@ -81,7 +81,8 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   }
 
   absl::Status Start(EtcdClient& etcd, ObjectStore& store) {
-    ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
+    ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives, options_.state.state_directory /
+                                                                    "drive-mount-points"));
     RETURN_IF_ERROR(StartThreads(store));
     RETURN_IF_ERROR(StartWritePath(store));
     RETURN_IF_ERROR(StartListeners());
@@ -108,6 +109,11 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     if (const NodeState* state = published_state_) state->AddDriveStats(stats);
     *stats.mutable_recall_audits() = sampler_.GetLastReport().audits();
     return stats;
+  }
+
+  absl::Status CheckReadiness() const override {
+    if (is_stopping_) return absl::UnavailableError("this node is shutting down");
+    return state_->GetView()->CheckReadiness();
   }
 
  private:
@@ -194,7 +200,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     if (state == nullptr) return;
     const std::shared_ptr<const ServingView> view = state->GetView();
     for (const auto& thread : threads_) thread->PostView(view);
-    grpc_server_->SetServing(!is_stopping_ && view->IsCurrent());
+    grpc_server_->SetServing(CheckReadiness().ok());
     if (group_cache_ == nullptr) return;
     std::set<uint64_t> list_set_ids;
     for (const auto& [name, index] : view->indexes) {

@@ -51,6 +51,10 @@ class Node {
 
   virtual const v1::NodeAddresses& addresses() const = 0;
   virtual v1::NodeStats GetStats() const = 0;
+
+  // OK if a load balancer may send queries here and a rolling restart may stop the next node, or
+  // else UNAVAILABLE with the reason. The gRPC health service reports the same.
+  virtual absl::Status CheckReadiness() const = 0;
 };
 
 }  // namespace flashvec

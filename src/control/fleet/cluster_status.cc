@@ -125,6 +125,7 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
                     node.addresses().grpc());
   }
   if (!node.catalog_error().empty()) info.add_errors(node.catalog_error());
+  info.mutable_errors()->MergeFrom(node.storage_errors());
   for (const pb::LoadFailure& failure : node.failures()) info.add_errors(failure.error().message());
   for (const auto& [name, index] : catalog.indexes) {
     for (const auto& [shard_id, placement] : index->placements()) {

@@ -12,7 +12,6 @@
 #include "catalog/replication/catalog_version.h"
 #include "storage/objects/durable_file_writer.h"
 #include "util/hash.h"
-#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -32,12 +31,6 @@ std::optional<std::string> ReadFile(const fs::path& path) {
   return (std::ostringstream() << file.rdbuf()).str();
 }
 
-absl::Status WriteFile(const fs::path& path, std::string_view bytes) {
-  ASSIGN_OR_RETURN(const auto writer, CreateDurableFile(path.parent_path(), path));
-  RETURN_IF_ERROR(writer->Append(bytes));
-  return writer->Commit();
-}
-
 template <typename Message>
 std::optional<Message> ReadMessage(const fs::path& path) {
   const std::optional<std::string> contents = ReadFile(path);
@@ -53,7 +46,7 @@ std::optional<Message> ReadMessage(const fs::path& path) {
 
 absl::Status WriteMessage(const fs::path& path, const google::protobuf::Message& message) {
   const std::string bytes = message.SerializeAsString();
-  return WriteFile(path, FormatChecksum(HashBytes(bytes)) + bytes);
+  return WriteDurableFile(path, FormatChecksum(HashBytes(bytes)) + bytes);
 }
 
 void DeleteFiles(const fs::path& directory, std::string_view extension,
@@ -96,7 +89,7 @@ std::optional<std::string> CatalogDirectory::ReadDenylist(uint64_t checksum) con
 }
 
 absl::Status CatalogDirectory::WriteDenylist(std::string_view bytes) const {
-  return WriteFile(GetDenylistPath(HashBytes(bytes)), bytes);
+  return WriteDurableFile(GetDenylistPath(HashBytes(bytes)), bytes);
 }
 
 void CatalogDirectory::DeleteUnusedDenylists(const CatalogRecords& records) const {

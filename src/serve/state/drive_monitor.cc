@@ -79,6 +79,7 @@ bool DriveMonitor::AddSample(std::span<const DriveStatistics> statistics, TimePo
   for (size_t i = 0; i < drives_.size(); ++i) {
     DriveHealth& drive = drives_[i];
     if (drive.failure_time <= now - kExclusionTime) drive.failure_time.reset();
+    if (statistics[i].is_missing) drive.failure_time = now;
     drive.window_error_count = statistics[i].error_count - drive.initial_error_count;
     if (is_error_window_over) drive.initial_error_count = statistics[i].error_count;
     const bool is_overdue = statistics[i].overdue_transfer_count > 0;

@@ -30,6 +30,7 @@
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
@@ -232,6 +233,9 @@ class CatalogNodeState final : public NodeState {
     if (!id_status.ok()) return registration_.Suspend();
     record.set_cluster_id(GetClusterId(snapshot.records));
     record.set_catalog_error(catalog_status.message());
+    if (const absl::Status status = node_catalog_.GetSaveStatus(); !status.ok()) {
+      record.add_storage_errors(SanitizeMessage(status.message()));
+    }
     if (std::exchange(catalog_status_, catalog_status) != catalog_status) {
       spdlog::info(
           "{}", catalog_status.ok() ? "this node holds a serving lease" : catalog_status.message());
@@ -251,6 +255,9 @@ class CatalogNodeState final : public NodeState {
     record.mutable_failed_drives()->Assign(failed_drives_.begin(), failed_drives_.end());
     const std::vector<uint64_t> capacities = drives_.GetCapacities();
     for (uint32_t drive = 0; drive < capacities.size(); ++drive) {
+      if (const absl::Status& status = drives_.GetDrive(drive).open_status(); !status.ok()) {
+        record.add_storage_errors(SanitizeMessage(status.message()));
+      }
       if (std::ranges::count(failed_drives_, drive) != 0) continue;
       record.set_drive_capacity_bytes(record.drive_capacity_bytes() + capacities[drive]);
       record.set_overcommitted_bytes(record.overcommitted_bytes() + capacities[drive] -

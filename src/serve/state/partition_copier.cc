@@ -149,7 +149,16 @@ absl::Status PartitionCopier::RepairLists(const LocalPartition& partition,
       spdlog::warn("repairing version {} of index {}: {}", version_.version(),
                    version_.manifest().index(), status.message());
     }
-    return CopyBatch(batch);
+    // A batch spans the drives, of which usually one is at fault.
+    const size_t list_bytes = version_.codec().list_bytes();
+    Batch damaged;
+    for (size_t i = 0; i < batch.ids.size(); ++i) {
+      const std::span list = std::span(batch.buffer).subspan(i * list_bytes, list_bytes);
+      if (VerifyList(version_.codec(), version_.list_set_id(), batch.ids[i], list).ok()) continue;
+      damaged.ids.push_back(batch.ids[i]);
+      damaged.locations.push_back(batch.locations[i]);
+    }
+    return CopyBatch(damaged);
   });
 }
 

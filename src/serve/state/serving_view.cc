@@ -10,6 +10,8 @@ namespace flashvec {
 
 namespace {
 
+constexpr char kMissingCatalogMessage[] = "this node has not yet established the newest catalog";
+
 absl::StatusOr<uint64_t> FindCurrentVersion(const IndexView& index, std::string_view model_tag) {
   if (model_tag.empty() && index.default_version != 0) return index.default_version;
   const auto current = index.current_versions.find(model_tag);
@@ -76,21 +78,22 @@ absl::Status ServingView::CheckLease() const {
       "nodes have renewed its serving lease");
 }
 
-bool ServingView::IsCurrent() const {
+absl::Status ServingView::CheckReadiness() const {
+  if (!has_catalog) return absl::UnavailableError(kMissingCatalogMessage);
+  RETURN_IF_ERROR(CheckLease());
   for (const auto& [name, index] : indexes) {
     for (const auto& [model_tag, version] : index.current_versions) {
-      if (index.denylist == nullptr || index.FindVersion(version) == nullptr) return false;
+      RETURN_IF_ERROR(index.SelectVersion(model_tag, version).status());
     }
   }
-  return has_catalog && lease->IsValid();
+  if (has_loaded_initial_shards) return absl::OkStatus();
+  return absl::UnavailableError("this node has not yet loaded its shards");
 }
 
 absl::StatusOr<const IndexView*> ServingView::FindIndex(std::string_view name) const {
   if (const auto entry = indexes.find(name); entry != indexes.end()) return &entry->second;
   RETURN_IF_ERROR(ValidateName("index", name));
-  if (!has_catalog) {
-    return absl::UnavailableError("this node has not yet established the newest catalog");
-  }
+  if (!has_catalog) return absl::UnavailableError(kMissingCatalogMessage);
   return absl::NotFoundError(absl::StrFormat("index \"%s\" does not exist", name));
 }
 

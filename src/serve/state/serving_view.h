@@ -100,8 +100,9 @@ struct ServingView {
   // lease.
   absl::Status CheckLease() const;
 
-  // Whether the lease is valid, and every current version and denylist is loaded.
-  bool IsCurrent() const;
+  // Returns UNAVAILABLE with the reason, unless the lease is valid, every current version and
+  // denylist is loaded, and `has_loaded_initial_shards` is set.
+  absl::Status CheckReadiness() const;
 
   // Returns NOT_FOUND for an unknown index, and UNAVAILABLE if the catalog has not been read yet.
   absl::StatusOr<const IndexView*> FindIndex(std::string_view name) const;
@@ -109,6 +110,9 @@ struct ServingView {
   // Increases with every view.
   uint64_t generation = 0;
   bool has_catalog = false;
+  // This process has at some time held all of its shards of the current versions. Later assignments
+  // do not clear it: a change of controller.replicas would make all nodes unready at once.
+  bool has_loaded_initial_shards = false;
   std::shared_ptr<const ServingLease> lease = std::make_shared<ServingLease>(LeaseTime::max());
   std::vector<Member> members;
   absl::flat_hash_map<std::string, IndexView> indexes;

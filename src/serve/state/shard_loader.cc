@@ -22,6 +22,10 @@ std::string DescribeShard(const ShardAssignment& assignment) {
                          assignment.version->version(), assignment.version->manifest().index());
 }
 
+bool IsUnserved(const ShardAssignment& assignment) {
+  return assignment.is_serving && assignment.lacks_replica;
+}
+
 std::vector<const VersionData*> ListSourceVersions(const ShardAssignment& assignment) {
   std::vector<const VersionData*> versions = {assignment.version.get()};
   for (const auto& version : assignment.fallback_versions) versions.push_back(version.get());
@@ -44,7 +48,7 @@ ShardLoader::ShardLoader(const Options& options, ObjectStore& store, DriveArray&
       change_signal_(change_signal),
       allocator_(drives.GetCapacities(), drives.GetSizes()),
       resources_{store, drives, allocator_, options.thread_count, options.restart_sample_bytes},
-      layouts_(options.layout_directory),
+      layouts_(options.layout_directory, drives),
       thread_([this](const std::stop_token& stop_token) { RunUntilStopped(stop_token); }) {}
 
 ShardStatuses ShardLoader::AssignShards(ShardAssignments assignments) {
@@ -84,11 +88,16 @@ void ShardLoader::RunUntilStopped(const std::stop_token& stop_token) {
       RunStep(*shard_id, stop_token);
       work_signal_.Notify();
     }
+    for (auto& [shard_id, slot] : slots_) {
+      if (slot.has_save_failed && Clock::now() - slot.last_save_time > kLayoutSaveInterval) {
+        SaveLayout(shard_id, slot);
+      }
+    }
   }
   // Lets a restart continue an unfinished download.
-  for (const auto& [shard_id, slot] : slots_) {
+  for (auto& [shard_id, slot] : slots_) {
     if (slot.replica && slot.replica->HasUrgentWork() && !slot.replica->HasUnverifiedExtents()) {
-      layouts_.SaveLayout(shard_id, slot.replica->partitions());
+      SaveLayout(shard_id, slot);
     }
   }
 }
@@ -159,7 +168,7 @@ std::optional<uint64_t> ShardLoader::ChooseNextShard() const {
   const auto get_rank = [this](uint64_t shard_id) {
     const Slot& slot = slots_.at(shard_id);
     return std::tuple(!slot.replica->HasUrgentWork(), !slot.assignment.is_serving,
-                      slot.last_step_time);
+                      !IsUnserved(slot.assignment), slot.last_step_time);
   };
   std::optional<uint64_t> best_id;
   for (const auto& [shard_id, slot] : slots_) {
@@ -172,13 +181,28 @@ std::optional<uint64_t> ShardLoader::ChooseNextShard() const {
   return best_id;
 }
 
+void ShardLoader::SaveLayout(uint64_t shard_id, Slot& slot) {
+  std::unique_lock lock(mutex_);
+  const std::vector<uint32_t> failed_drives = failed_drives_;
+  lock.unlock();
+  const absl::Status status =
+      layouts_.SaveLayout(shard_id, slot.replica->partitions(), failed_drives);
+  slot.last_save_time = Clock::now();
+  if (!std::exchange(slot.has_save_failed, !status.ok()) && !status.ok()) {
+    spdlog::warn("a restart would download {} again: {}", DescribeShard(slot.assignment),
+                 status.message());
+  }
+}
+
 void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) {
   Slot& slot = slots_.at(shard_id);
   const std::shared_ptr<const LocalShard> old_shard = slot.replica->local_shard();
   const bool is_urgent = slot.replica->HasUrgentWork();
   const bool is_needed = slot.assignment.is_serving && is_urgent;
   ReplicaResources resources = resources_;
-  if (is_needed && slot.replica->IsRepairing()) resources.priority = TransferPriority::kRepair;
+  if (is_needed && (slot.replica->IsRepairing() || IsUnserved(slot.assignment))) {
+    resources.priority = TransferPriority::kRepair;
+  }
   const std::vector<const VersionData*> versions = ListSourceVersions(slot.assignment);
   const VersionData& version = *versions[slot.failed_step_count % versions.size()];
   const auto run_step = [&] { return slot.replica->RunStep(version, resources, stop_token); };
@@ -191,10 +215,7 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
                            slot.last_step_time);
   const bool is_save_due = slot.replica->HasUrgentWork() && !slot.replica->HasUnverifiedExtents() &&
                            slot.last_step_time - slot.last_save_time > kLayoutSaveInterval;
-  if (slot.replica->local_shard() != old_shard || is_save_due) {
-    layouts_.SaveLayout(shard_id, slot.replica->partitions());
-    slot.last_save_time = slot.last_step_time;
-  }
+  if (slot.replica->local_shard() != old_shard || is_save_due) SaveLayout(shard_id, slot);
   if (slot.replica->local_shard() != old_shard && !slot.replica->IsDegraded()) {
     spdlog::info("loaded {}", DescribeShard(slot.assignment));
   }

@@ -27,6 +27,8 @@ struct ShardAssignment {
   bool is_serving = false;
   // Further versions with this shard, whose objects are tried after a failure.
   std::vector<std::shared_ptr<const VersionData>> fallback_versions;
+  // No available node has the shard, so its queries fail until one has loaded it.
+  bool lacks_replica = false;
 };
 
 struct ShardStatus {
@@ -77,6 +79,7 @@ class ShardLoader {
     std::optional<TimePoint> unload_time;
     TimePoint last_step_time;
     TimePoint last_save_time;
+    bool has_save_failed = false;
     RetryState retry;
     // Selects one of the versions of `assignment` in turn.
     size_t failed_step_count = 0;
@@ -87,6 +90,7 @@ class ShardLoader {
   void ApplyAssignments(const ShardAssignments& assignments);
   void PublishStatuses();
   std::optional<uint64_t> ChooseNextShard() const;
+  void SaveLayout(uint64_t shard_id, Slot& slot);
   void RunStep(uint64_t shard_id, const std::stop_token& stop_token);
 
   const Duration unload_grace_period_;

@@ -210,8 +210,9 @@ class RestartTest : public ShardLoaderTest {
     old_shard_ = LoadShard(0);
     loader_.reset();
     allocator_.emplace(drives_->array().GetCapacities());
-    extents_ =
-        LayoutDirectory(layout_directory_.path()).ReserveExtents(*allocator_).at(GetShardId(0));
+    extents_ = LayoutDirectory(layout_directory_.path(), drives_->array())
+                   .ReserveExtents(*allocator_)
+                   .at(GetShardId(0));
   }
 
   absl::Status RunStep(ObjectStore& store) {
@@ -227,6 +228,8 @@ class RestartTest : public ShardLoaderTest {
     ASSERT_NO_FATAL_FAILURE(RunUntilServed(*GetVersion().store));
     EXPECT_EQ(CountDamagedLists(*replica_->local_shard()), 0);
     for (const auto& [partition, contents] : old_shard_->partitions()) {
+      // A bucket of the id index has no groups.
+      if (contents->group_blocks.empty()) continue;
       EXPECT_EQ(replica_->local_shard()->FindGroupBlock({partition, 0})->Serialize(),
                 old_shard_->FindGroupBlock({partition, 0})->Serialize());
     }
@@ -319,6 +322,18 @@ TEST_F(ShardLoaderTest, WrongReadBackIsAnErrorOfItsDriveOnly) {
   for (uint32_t drive = 0; drive < kDriveCount; ++drive) {
     EXPECT_EQ(statistics[drive].error_count > 0, drive == 0);
   }
+}
+
+// A crash during a write in place would lose the previous layout.
+TEST_F(ShardLoaderTest, ReplacesTheLayoutFileInsteadOfRewritingIt) {
+  StartLoader();
+  LoadShard(0);
+  const auto path = std::filesystem::directory_iterator(layout_directory_.path())->path();
+  const auto link_path = layout_directory_.path() / "link";
+  std::filesystem::create_hard_link(path, link_path);
+  StartLoader();
+  LoadShard(0);
+  EXPECT_FALSE(std::filesystem::equivalent(path, link_path));
 }
 
 }  // namespace

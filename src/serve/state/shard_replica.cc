@@ -35,8 +35,8 @@ ShardReplica::ShardReplica(const VersionData& version, uint32_t shard,
     pending_partitions_.insert(partition);
     PartitionExtent& extent = unverified_extents[partition];
     if (extent.lists.block_bytes() == version.codec().list_bytes()) {
+      if (!extent.has_lost_stripes) restorable_partitions_.insert(partition);
       unverified_extents_[partition] = std::move(extent);
-      restorable_partitions_.insert(partition);
     }
   }
 }

@@ -30,6 +30,7 @@ struct ViewBuilder {
   ServingView Build(const ServingView& previous) {
     ServingView view{.generation = previous.generation + 1, .has_catalog = true};
     view.members = BuildMembers(previous.members);
+    view.has_loaded_initial_shards = previous.has_loaded_initial_shards || HasLoadedServedShards();
     for (const auto& [name, index] : catalog.indexes) {
       if (!IsDropped(*index)) view.indexes.emplace(name, BuildIndex(*index));
     }
@@ -42,6 +43,14 @@ struct ViewBuilder {
       }
     }
     return view;
+  }
+
+  bool HasLoadedServedShards() const {
+    return std::ranges::all_of(state.assignments, [this](const auto& assignment) {
+      const auto status = state.shards.find(assignment.first);
+      return !assignment.second.is_serving ||
+             (status != state.shards.end() && status->second.local_shard != nullptr);
+    });
   }
 
   const pb::NodeRecord* FindNode(const std::string& node_id) const {
@@ -175,6 +184,9 @@ ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view nod
         ShardAssignment& assignment = assignments[placement->first];
         assignment.shard = shard;
         assignment.is_serving |= IsCurrentVersion(*index, version);
+        assignment.lacks_replica = std::ranges::none_of(
+            ListReplicaNodes(placement->second),
+            [&](const std::string& id) { return catalog.IsReplicaReady(id, placement->first); });
         const auto& data = versions.at(record.summary().manifest_checksum()).value;
         if (assignment.version == nullptr) {
           assignment.version = data;

@@ -164,5 +164,30 @@ TEST_F(ViewBuilderTest, AVersionInItsGracePeriodServesSubRequestsButIsNotReporte
   EXPECT_THAT(record.loaded_items(), IsEmpty());
 }
 
+TEST_F(ViewBuilderTest, NodeIsReadyOnceItHasLoadedItsShardsOfTheCurrentVersions) {
+  state_.assignments[shard_id_].is_serving = true;
+  state_.assignments[shard_id_ + 1].is_serving = false;
+  ApplyCatalog(CreateCatalog());
+  EXPECT_THAT(view_.CheckReadiness(), IsError(absl::StatusCode::kUnavailable, "its shards"));
+  state_.shards[shard_id_].local_shard = std::make_shared<LocalShard>(LocalShard::PartitionMap());
+  ApplyCatalog(CreateCatalog());
+  EXPECT_OK(view_.CheckReadiness());
+  state_.assignments[shard_id_ + 2].is_serving = true;
+  ApplyCatalog(CreateCatalog());
+  EXPECT_OK(view_.CheckReadiness());
+}
+
+TEST_F(ViewBuilderTest, AssignmentLacksAReplicaOnceNoHolderIsAvailable) {
+  index_.mutable_versions()->at(1).add_shards()->set_id(shard_id_);
+  index_.mutable_placements()->at(shard_id_).add_nodes("a");
+  const auto lacks_replica = [&] {
+    return ListAssignedShards(CreateCatalog(), "a", state_.versions).at(shard_id_).lacks_replica;
+  };
+  nodes_["b"].set_is_withdrawn(true);
+  EXPECT_FALSE(lacks_replica());
+  nodes_["c"].set_is_withdrawn(true);
+  EXPECT_TRUE(lacks_replica());
+}
+
 }  // namespace
 }  // namespace flashvec

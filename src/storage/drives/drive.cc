@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdlib>
 #include <fstream>
 #include <limits>
 #include <system_error>
@@ -17,6 +18,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "util/hash.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -44,6 +46,9 @@ absl::StatusOr<uint64_t> PrepareCapacity(int descriptor, const DriveArrayOptions
   if (size < 0 || ::fstat(descriptor, &file_status) != 0) {
     return absl::ErrnoToStatus(errno, "cannot determine the size");
   }
+  if (size == 0 && S_ISBLK(file_status.st_mode)) {
+    return absl::UnavailableError("the device has a size of 0 bytes, so it is dead or detached");
+  }
   const uint64_t requested = options.capacity_bytes > 0 ? options.capacity_bytes : size;
   const auto capacity = static_cast<off_t>(requested / kDrivePageBytes * kDrivePageBytes);
   if (capacity <= 0 || (!S_ISREG(file_status.st_mode) && capacity > size)) {
@@ -69,12 +74,10 @@ absl::Status CheckDeviceIsUnused(const std::filesystem::path& path) {
 }
 
 absl::StatusOr<FileDescriptor> OpenExclusively(const std::filesystem::path& path) {
-  // If these fail, so does open.
+  // If this fails, so does open.
   std::error_code ignored;
-  std::filesystem::create_directories(path.parent_path(), ignored);
   if (std::filesystem::is_block_file(path, ignored)) RETURN_IF_ERROR(CheckDeviceIsUnused(path));
-  FileDescriptor file(
-      ::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
   if (file.get() < 0) return absl::ErrnoToStatus(errno, "cannot open for direct I/O");
   // Unlike flock, a record lock ends with its process, although the kernel may release an io_uring
   // and its files much later. So a node can restart immediately after a crash.
@@ -130,11 +133,16 @@ void AddToTotals(const DriveStatistics& increase, DriveStatistics& totals) {
 
 absl::StatusOr<std::unique_ptr<Drive>> Drive::Open(const std::filesystem::path& path,
                                                    const DriveArrayOptions& options) {
-  absl::StatusOr<FileDescriptor> file = OpenExclusively(path);
-  const absl::StatusOr<uint64_t> capacity =
-      file.ok() ? PrepareCapacity(file->get(), options) : file.status();
-  if (!capacity.ok()) return AddContext(capacity.status(), absl::StrCat("drive ", path.string()));
-  return std::unique_ptr<Drive>(new Drive(path, *std::move(file), *capacity, options));
+  ASSIGN_OR_RETURN(FileDescriptor file, OpenExclusively(path));
+  ASSIGN_OR_RETURN(const uint64_t capacity, PrepareCapacity(file.get(), options));
+  return std::unique_ptr<Drive>(new Drive(path, std::move(file), capacity, options));
+}
+
+std::unique_ptr<Drive> Drive::CreatePlaceholder(const std::filesystem::path& path,
+                                                absl::Status open_status) {
+  std::unique_ptr<Drive> drive(new Drive(path, FileDescriptor(-1), 0, {}));
+  drive->open_status_ = std::move(open_status);
+  return drive;
 }
 
 Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_bytes,
@@ -206,6 +214,23 @@ absl::StatusOr<Duration> Drive::Read(uint64_t offset, const std::shared_ptr<char
   return transfer.duration;
 }
 
+std::optional<uint64_t> Drive::HashPage(uint64_t offset) {
+  if (offset >= capacity_bytes_ || offset % kDrivePageBytes != 0) return std::nullopt;
+  const std::shared_ptr<char> page(
+      static_cast<char*>(std::aligned_alloc(kDrivePageBytes, kDrivePageBytes)), &std::free);
+  if (page == nullptr || !Read(offset, page, kDrivePageBytes).ok()) return std::nullopt;
+  return HashBytes(std::string_view(page.get(), kDrivePageBytes));
+}
+
+absl::Status Drive::FlushWrites() {
+  const auto result = flush_thread_.RunCall([file = file_] { return ::fdatasync(file->get()); });
+  if (result && result->value == 0) return absl::OkStatus();
+  const std::string message = absl::StrCat("drive ", path_.string(), ": cannot flush the writes");
+  if (!result) return absl::UnavailableError(message + " in time");
+  AddStatistics({.error_count = 1});
+  return absl::ErrnoToStatus(static_cast<int>(-result->value), message);
+}
+
 void Drive::StartProbe() {
   if (is_probe_pending_->exchange(true)) return;
   // All writes of a drive run on this thread, so none falls between these two calls.
@@ -249,6 +274,7 @@ DriveStatistics Drive::GetStatistics() const {
     AddToTotals(part.totals, statistics);
   }
   statistics.overdue_transfer_count += transfer_thread_.HasOverdueCall() ? 1 : 0;
+  statistics.is_missing = !open_status_.ok();
   statistics.is_probe_pending = *is_probe_pending_;
   return statistics;
 }

@@ -37,6 +37,11 @@ class Drive {
   static absl::StatusOr<std::unique_ptr<Drive>> Open(const std::filesystem::path& path,
                                                      const DriveArrayOptions& options);
 
+  // Takes the index of a drive for which Open returned `open_status`. It has no capacity.
+  static std::unique_ptr<Drive> CreatePlaceholder(const std::filesystem::path& path,
+                                                  absl::Status open_status);
+
+  const absl::Status& open_status() const { return open_status_; }
   int descriptor() const { return file_->get(); }
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   DriveLimiter& limiter() { return limiter_; }
@@ -70,6 +75,12 @@ class Drive {
   absl::StatusOr<Duration> Read(uint64_t offset, const std::shared_ptr<char>& buffer,
                                 size_t byte_count);
 
+  // Returns the HashBytes of the page at `offset`, which may be arbitrary, if it can be read.
+  std::optional<uint64_t> HashPage(uint64_t offset);
+
+  // Makes the completed writes survive a power loss, which direct I/O alone does not.
+  absl::Status FlushWrites();
+
   // Reads the first page and writes it back, without waiting; see `is_probe_pending`. A frozen file
   // system stalls only the write.
   void StartProbe();
@@ -96,6 +107,7 @@ class Drive {
   absl::StatusOr<TransferThread::Result> RunBlockingTransfer(std::function<int64_t()> system_call);
 
   const std::filesystem::path path_;
+  absl::Status open_status_;
   const std::shared_ptr<const FileDescriptor> file_;
   const uint64_t capacity_bytes_;
   const size_t device_queue_depth_;
@@ -110,6 +122,8 @@ class Drive {
   const std::shared_ptr<std::atomic<bool>> is_probe_pending_ =
       std::make_shared<std::atomic<bool>>();
   TransferThread transfer_thread_{kTransferTimeout};
+  // A flush may wait for the journal of a busy file system, which is no fault of the drive.
+  TransferThread flush_thread_{4 * kTransferTimeout};
 };
 
 }  // namespace flashvec

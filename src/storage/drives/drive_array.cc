@@ -6,6 +6,7 @@
 #include <cstring>
 #include <map>
 #include <numeric>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -14,6 +15,8 @@
 
 #include "storage/drives/drive.h"
 #include "storage/drives/drive_size_limit.h"
+#include "storage/drives/mount_record.h"
+#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -37,6 +40,21 @@ constexpr double kThroughputSampleWeight = 1.0 / 16;
 // A transfer waits at most this long for an idle drive, so saturation cannot stop a download.
 constexpr Duration kMaxIdleWait = milliseconds(25);
 
+absl::StatusOr<std::unique_ptr<Drive>> OpenDriveOrPlaceholder(const std::filesystem::path& path,
+                                                              const DriveArrayOptions& options,
+                                                              const MountRecord& mounts) {
+  const absl::Status creation_status = mounts.CreateMissingFile(path);
+  auto drive = creation_status.ok() ? Drive::Open(path, options) : creation_status;
+  if (drive.ok()) return drive;
+  absl::Status status = AddContext(drive.status(), absl::StrCat("drive ", path.string()));
+  const bool is_configuration_error = absl::IsInvalidArgument(status) ||
+                                      absl::IsFailedPrecondition(status) ||
+                                      absl::IsResourceExhausted(status);
+  if (is_configuration_error) return status;
+  spdlog::error("{}", status.message());
+  return Drive::CreatePlaceholder(path, std::move(status));
+}
+
 }  // namespace
 
 struct DriveArray::Transfer {
@@ -47,38 +65,46 @@ struct DriveArray::Transfer {
   size_t round = 0;
 };
 
-absl::StatusOr<std::unique_ptr<DriveArray>> DriveArray::Open(const DriveArrayOptions& options) {
+absl::StatusOr<std::unique_ptr<DriveArray>> DriveArray::Open(
+    const DriveArrayOptions& options, const std::filesystem::path& mount_record_path) {
   if (options.paths.empty()) return absl::InvalidArgumentError("no drive paths are configured");
+  const MountRecord mounts(mount_record_path);
   std::vector<std::unique_ptr<Drive>> drives;
+  std::set<std::filesystem::path> open_paths;
   for (const std::filesystem::path& path : options.paths) {
-    ASSIGN_OR_RETURN(std::unique_ptr<Drive> drive, Drive::Open(path, options));
-    for (size_t i = 0; i < drives.size(); ++i) {
-      if (std::filesystem::canonical(options.paths[i]) == std::filesystem::canonical(path)) {
-        return absl::InvalidArgumentError(
-            absl::StrCat("drive ", path.string(), " is listed twice"));
-      }
+    ASSIGN_OR_RETURN(drives.emplace_back(), OpenDriveOrPlaceholder(path, options, mounts));
+    if (drives.back()->open_status().ok() &&
+        !open_paths.insert(std::filesystem::canonical(path)).second) {
+      return absl::InvalidArgumentError(absl::StrCat("drive ", path.string(), " is listed twice"));
     }
-    drives.push_back(std::move(drive));
   }
+  if (open_paths.empty()) return drives.front()->open_status();
+  mounts.SaveMountPoints(options.paths);
   return std::unique_ptr<DriveArray>(new DriveArray(options, std::move(drives)));
 }
 
 DriveArray::DriveArray(DriveArrayOptions options, std::vector<std::unique_ptr<Drive>> drives)
     : options_(std::move(options)),
       drives_(std::move(drives)),
-      size_limit_(ComputeDriveSizeLimit(GetSizes())),
+      size_limit_(ComputeDriveSizeLimit(GetSizesOfOpenDrives())),
       next_transfer_times_(drives_.size()) {}
 
 DriveArray::~DriveArray() = default;
 
 void DriveArray::UpdateSizeLimit(const std::filesystem::path& record_path) {
-  size_limit_ = UpdateDriveSizeLimit(GetSizes(), record_path);
+  size_limit_ = UpdateDriveSizeLimit(GetSizesOfOpenDrives(), record_path);
 }
 
 std::vector<uint64_t> DriveArray::GetSizes() const {
   std::vector<uint64_t> sizes;
   sizes.reserve(drives_.size());
   for (const auto& drive : drives_) sizes.push_back(drive->capacity_bytes());
+  return sizes;
+}
+
+std::vector<uint64_t> DriveArray::GetSizesOfOpenDrives() const {
+  std::vector<uint64_t> sizes = GetSizes();
+  std::erase(sizes, uint64_t{0});
   return sizes;
 }
 

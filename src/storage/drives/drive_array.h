@@ -25,7 +25,7 @@ namespace flashvec {
 class Drive;
 
 struct DriveArrayOptions {
-  // One regular file or block device per drive. Missing files and directories are created.
+  // One regular file or block device per drive. See MountRecord::CreateMissingFile.
   std::vector<std::filesystem::path> paths;
   // Bytes to use on each drive, rounded down to whole pages. A file is preallocated to this size
   // and keeps its contents. 0 selects the size of the existing file or device.
@@ -62,6 +62,8 @@ struct DriveStatistics {
   int64_t overdue_transfer_count = 0;
   // Whether the transfers of Drive::StartProbe are still in flight.
   bool is_probe_pending = false;
+  // The drive could not be opened.
+  bool is_missing = false;
 };
 
 // Selects the share of each drive's time that blocking transfers occupy while queries read.
@@ -73,8 +75,10 @@ class DriveArray {
  public:
   // Opens every drive for direct I/O and locks it against other processes. Returns
   // RESOURCE_EXHAUSTED if the file system lacks the space, and FAILED_PRECONDITION for a block
-  // device that is mounted or otherwise in use.
-  static absl::StatusOr<std::unique_ptr<DriveArray>> Open(const DriveArrayOptions& options);
+  // device that is mounted or otherwise in use. A dead, absent or unmounted drive keeps its index
+  // and has no capacity, unless that applies to all. See MountRecord for `mount_record_path`.
+  static absl::StatusOr<std::unique_ptr<DriveArray>> Open(
+      const DriveArrayOptions& options, const std::filesystem::path& mount_record_path = {});
 
   ~DriveArray();
 
@@ -127,6 +131,7 @@ class DriveArray {
   // Adjacent blocks of one drive that are read or written together.
   struct Transfer;
 
+  std::vector<uint64_t> GetSizesOfOpenDrives() const;
   size_t GetMaxTransferBytes() const;
   std::vector<Transfer> PlanTransfers(std::span<const DriveLocation> locations,
                                       size_t block_bytes) const;

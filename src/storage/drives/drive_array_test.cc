@@ -9,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <string>
 #include <thread>
 
@@ -188,6 +189,23 @@ TEST(DriveArrayTest, EveryExtentOfUnequalDrivesUsesAtLeastHalfOfThem) {
     }
     EXPECT_GE(drive_count, 2);
   }
+}
+
+TEST(DriveArrayTest, OpensWithoutItsUnmountedAndDanglingDrives) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path root = std::filesystem::canonical(directory.path());
+  std::ofstream(root / "record") << (root / "mount").string() << '\n';
+  std::filesystem::create_symlink(root / "device", root / "link");
+  DriveArrayOptions options{.paths = {root / "mount/drive", root / "link"},
+                            .capacity_bytes = kPage};
+  EXPECT_THAT(DriveArray::Open(options, root / "record"),
+              IsError(absl::StatusCode::kNotFound, "mount is not mounted"));
+  options.paths.push_back(root / "new/drive");
+  for (int start = 0; start < 2; ++start) {
+    ASSERT_OK_AND_ASSIGN(const auto drives, DriveArray::Open(options, root / "record"));
+    EXPECT_THAT(drives->GetCapacities(), testing::ElementsAre(0, 0, kPage));
+  }
+  EXPECT_FALSE(std::filesystem::exists(root / "mount") || std::filesystem::exists(root / "device"));
 }
 
 }  // namespace

@@ -102,7 +102,8 @@ class FreeSpaceMap {
  public:
   FreeSpaceMap(std::span<const uint64_t> capacities, std::span<const uint64_t> sizes) {
     for (size_t i = 0; i < capacities.size(); ++i) {
-      drives_.push_back({.ranges = FreeRanges(capacities[i], sizes[i])});
+      drives_.push_back(
+          {.ranges = FreeRanges(capacities[i], sizes[i]), .has_capacity = sizes[i] > 0});
     }
   }
 
@@ -141,12 +142,12 @@ class FreeSpaceMap {
 
   bool IsDriveEnabled(uint32_t drive) const {
     const std::lock_guard lock(mutex_);
-    return drives_[drive].is_enabled;
+    return drive != kLostDrive && drives_[drive].is_enabled;
   }
 
   void SetDriveEnabled(uint32_t drive, bool is_enabled) {
     const std::lock_guard lock(mutex_);
-    drives_.at(drive).is_enabled = is_enabled;
+    drives_.at(drive).is_enabled = is_enabled && drives_[drive].has_capacity;
   }
 
   uint64_t GetFreeBytes() const {
@@ -165,7 +166,8 @@ class FreeSpaceMap {
  private:
   struct DriveSpace {
     FreeRanges ranges;
-    bool is_enabled = true;
+    bool has_capacity = true;
+    bool is_enabled = has_capacity;
   };
 
   // Returns the enabled drives, emptiest first, with offset 0.
@@ -222,6 +224,7 @@ class FreeSpaceMap {
   absl::Status TakeLocked(std::span<const DriveLocation> stripes, const ExtentShape& shape) {
     for (size_t i = 0; i < stripes.size(); ++i) {
       const auto [drive, offset] = stripes[i];
+      if (drive == kLostDrive) continue;
       if (drive >= drives_.size() || !drives_[drive].is_enabled || offset % kDrivePageBytes != 0 ||
           !drives_[drive].ranges.Take(offset, shape.GetStripeBytes(i, stripes.size()))) {
         FreeLocked(stripes, i, shape);
@@ -235,6 +238,7 @@ class FreeSpaceMap {
   // Frees the first `count` of `stripes`.
   void FreeLocked(std::span<const DriveLocation> stripes, size_t count, const ExtentShape& shape) {
     for (size_t i = 0; i < count; ++i) {
+      if (stripes[i].drive == kLostDrive) continue;
       drives_[stripes[i].drive].ranges.Free(stripes[i].offset,
                                             shape.GetStripeBytes(i, stripes.size()));
     }
@@ -249,7 +253,9 @@ class StripeLease {
  public:
   StripeLease(std::shared_ptr<FreeSpaceMap> free_space, DriveLocation stripe, uint64_t byte_count)
       : free_space_(std::move(free_space)), stripe_(stripe), byte_count_(byte_count) {}
-  ~StripeLease() { free_space_->FreeStripe(stripe_, byte_count_); }
+  ~StripeLease() {
+    if (stripe_.drive != kLostDrive) free_space_->FreeStripe(stripe_, byte_count_);
+  }
   StripeLease(const StripeLease&) = delete;
   StripeLease& operator=(const StripeLease&) = delete;
 

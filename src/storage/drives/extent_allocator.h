@@ -20,6 +20,9 @@ class StripeLease;
 // share a read, but spreads them less evenly over the drives (journal/drive-reads.md).
 inline constexpr uint64_t kStripeUnitBlocks = 4;
 
+// The drive of a stripe that an earlier process wrote to a drive which the node no longer has.
+inline constexpr uint32_t kLostDrive = UINT32_MAX;
+
 // Space for an array of equal blocks, striped so that consecutive units are on different drives.
 // A stripe is freed with the last extent that contains it. It may outlive its allocator.
 class StripedExtent {
@@ -77,7 +80,8 @@ class ExtentAllocator {
 
   // Takes back the space of an earlier process's extent, given its `stripes()`. The arguments may
   // be arbitrary: unless every stripe is aligned and free on an enabled drive, it returns
-  // FAILED_PRECONDITION and allocates nothing.
+  // FAILED_PRECONDITION and allocates nothing. A stripe on kLostDrive has no space, so such an
+  // extent is only an argument for Relocate.
   absl::StatusOr<StripedExtent> Reserve(std::span<const DriveLocation> stripes,
                                         uint64_t block_count, uint64_t block_bytes);
 

@@ -98,6 +98,12 @@ absl::StatusOr<std::unique_ptr<ObjectWriter>> CreateDurableFile(const fs::path& 
                                              may_replace);
 }
 
+absl::Status WriteDurableFile(const std::filesystem::path& path, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const auto writer, CreateDurableFile(path.parent_path(), path));
+  RETURN_IF_ERROR(writer->Append(bytes));
+  return writer->Commit();
+}
+
 absl::StatusOr<std::vector<ObjectInfo>> ListDurableFiles(const fs::path& root,
                                                          const std::string& prefix,
                                                          std::string_view after_key,

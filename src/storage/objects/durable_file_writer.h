@@ -19,6 +19,9 @@ absl::StatusOr<std::unique_ptr<ObjectWriter>> CreateDurableFile(const std::files
                                                                 const std::filesystem::path& path,
                                                                 bool may_replace = true);
 
+// Replaces `path` atomically, and syncs the file and its directory.
+absl::Status WriteDurableFile(const std::filesystem::path& path, std::string_view bytes);
+
 // ObjectStore::ListAfter among such files. Keys are relative to `root`.
 absl::StatusOr<std::vector<ObjectInfo>> ListDurableFiles(const std::filesystem::path& root,
                                                          const std::string& prefix,
