@@ -8,7 +8,7 @@ import urllib.request
 import numpy as np
 import pytest
 
-from harness import generate_dataset, wait_until
+from harness import generate_dataset, run_command, wait_until
 from harness.datasets import search_exactly
 
 BUILD_OPTIONS = {"k_range": "10:10", "recall_target": 0.8, "encoding": "raw"}
@@ -101,3 +101,27 @@ def test_bench_scores_only_answers_of_the_reported_version(cluster, dataset, tmp
     report = json.loads(output)
     assert report["index"]["version"] == 2
     assert report["recall_mean"] > 0.6
+
+
+def test_status_reports_the_etcd_of_the_development_environment_as_too_old(start_cluster):
+    version = run_command("etcd", "--version").stdout.split()[2]
+    cluster = start_cluster(nodes=1, workers=1)
+    wait_until(lambda: f"is version {version}, which can lose" in cluster.run("status").stdout)
+
+
+def test_status_reports_a_state_directory_that_cannot_be_written(start_cluster, dataset):
+    cluster = start_cluster(nodes=3, workers=1)
+    cluster.build("items", dataset.base_path, **BUILD_OPTIONS)
+    state_directory = cluster.directory / "node2/state"
+    moved_directory = state_directory.rename(state_directory.with_name("moved"))
+    state_directory.touch()
+    admin = cluster.connect_admin()
+    client = cluster.connect("node2")
+    for _ in range(3):
+        denied_id = int(client.search("items", dataset.queries[0], 10, timeout=60).ids[0])
+        admin.deny_ids("items", [denied_id])
+        assert denied_id not in client.search("items", dataset.queries[0], 10, timeout=60).ids
+    wait_until(lambda: "cannot save the catalog" in str(admin.get_status().nodes[2].errors))
+    state_directory.unlink()
+    moved_directory.rename(state_directory)
+    wait_until(lambda: not admin.get_status().nodes[2].errors)

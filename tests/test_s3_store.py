@@ -1,6 +1,8 @@
 """A cluster whose store and build input are in an S3 server with a private certificate."""
 
+import base64
 import collections
+import hashlib
 import signal
 
 import pyarrow.fs
@@ -186,3 +188,32 @@ def test_throttled_requests_fail_no_attempt(s3_settings, proxy, start_cluster):
     build = cluster.build("items", "s3://bucket/input/", k_range="10:20")
     assert len(request_counts) > len(build["stages"])
     assert [stage["last_error"] for stage in build["stages"] if stage["failed_attempt_count"]] == []
+
+
+def test_status_reports_versioning_without_an_expiration_rule(s3_settings, start_cluster):
+    def configure_bucket(resource, document):
+        digest = base64.b64encode(hashlib.md5(document.encode()).digest()).decode()
+        run_command(
+            "curl", "--fail-with-body", "--noproxy", "*", "--request", "PUT",
+            "--cacert", s3_settings["store.s3_ca_file"], "--aws-sigv4", "aws:amz:us-east-1:s3",
+            "--user", f"{ACCESS_KEY}:{SECRET_KEY}", "--header", f"Content-MD5: {digest}",
+            "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            "--header", "Content-Type: application/xml", "--data-binary", document,
+            f"{s3_settings['store.s3_endpoint']}/bucket?{resource}=",
+        )  # fmt: skip
+
+    def get_warnings():
+        return " ".join(cluster.get_status()["warnings"])
+
+    status = "<Status>Enabled</Status>"
+    configure_bucket("versioning", f"<VersioningConfiguration>{status}</VersioningConfiguration>")
+    cluster = start_cluster(nodes=1, workers=1, settings=s3_settings)
+    wait_until(lambda: "has versioning" in get_warnings())
+    assert "Warning: the bucket of store.uri has versioning" in cluster.run("status").stdout
+    configure_bucket(
+        "lifecycle",
+        f"<LifecycleConfiguration><Rule>{status}<Filter><Prefix>store/</Prefix></Filter>"
+        "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>"
+        "</NoncurrentVersionExpiration></Rule></LifecycleConfiguration>",
+    )
+    wait_until(lambda: "has versioning" not in get_warnings(), timeout=180)

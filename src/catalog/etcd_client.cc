@@ -5,6 +5,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "catalog/etcd_endpoints.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -205,15 +206,29 @@ absl::Status EtcdClient::DeleteKey(const std::string& key) {
   });
 }
 
-absl::Status EtcdClient::Compact(EtcdRevision revision) {
-  etcd::CompactRequest request;
+absl::StatusOr<EtcdRevision> EtcdClient::ReadAtRevision(EtcdRevision revision) {
+  etcd::RangeRequest request;
+  request.set_key(key_prefix_ + "unused");
   request.set_revision(revision);
-  etcd::IgnoredResponse response;
-  const absl::Status status =
-      endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
-        return member.kv->Compact(&context, request, &response);
-      });
-  return absl::IsOutOfRange(status) ? absl::OkStatus() : status;
+  etcd::RangeResponse response;
+  RETURN_IF_ERROR(endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
+    return member.kv->Range(&context, request, &response);
+  }));
+  return response.header().revision();
+}
+
+std::map<std::string, std::string> EtcdClient::ReadMemberVersions() const {
+  std::map<std::string, std::string> versions;
+  for (const EtcdMember& member : endpoints_->members()) {
+    grpc::ClientContext context;
+    SetCallTimeout(context, std::chrono::seconds(1));
+    endpoints_->AddMetadata(context);
+    etcd::StatusResponse response;
+    if (etcd::Maintenance::Stub(member.channel).Status(&context, {}, &response).ok()) {
+      versions[member.address] = response.version();
+    }
+  }
+  return versions;
 }
 
 bool IsEtcdFull(const absl::Status& status) {

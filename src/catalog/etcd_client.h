@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -137,8 +138,11 @@ class EtcdClient {
   // Unlike a transaction, this succeeds while etcd is full.
   absl::Status DeleteKey(const std::string& key);
 
-  // Discards the history before `revision`, of all keys in etcd. OK if already discarded.
-  absl::Status Compact(EtcdRevision revision);
+  // Returns the current revision, or OUT_OF_RANGE unless `revision` is 0 or in etcd's history.
+  absl::StatusOr<EtcdRevision> ReadAtRevision(EtcdRevision revision);
+
+  // Returns the release of each member that answers, by its endpoint.
+  std::map<std::string, std::string> ReadMemberVersions() const;
 
   // How often a read or a commit has found etcd at a lower revision than this client or one of its
   // watchers had seen, which means that etcd restarted empty or from a snapshot.

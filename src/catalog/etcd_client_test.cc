@@ -11,6 +11,8 @@
 #include "catalog/etcd_watcher.h"
 #include "catalog/leader_election.h"
 #include "catalog/testing/etcd_server.h"
+#include "etcd/etcd.grpc.pb.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "rpc/testing/loopback_security.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/wait_until.h"
@@ -130,7 +132,14 @@ TEST_F(EtcdClientTest, WatcherSurvivesCompactionOfUndeliveredChanges) {
   std::atomic<bool> has_seen_deletion = false;
   const EtcdWatcher watcher(*client_, "", [&](const EtcdUpdate& update) {
     if (update.is_snapshot && snapshot_count++ == 0) {
-      ASSERT_OK(client_->Compact(client_->Commit(EtcdTransaction().Delete("key")).value()));
+      etcdserverpb::KV::Stub etcd(CreateGrpcChannel(server_.GetOptions().endpoints[0],
+                                                    *CreateLoopbackSecurity(), std::nullopt)
+                                      .value());
+      etcdserverpb::CompactRequest request;
+      request.set_revision(client_->Commit(EtcdTransaction().Delete("key")).value());
+      grpc::ClientContext context;
+      etcdserverpb::IgnoredResponse response;
+      ASSERT_TRUE(etcd.Compact(&context, request, &response).ok());
     } else if (update.is_snapshot && update.events.empty()) {
       has_seen_deletion = true;
     }

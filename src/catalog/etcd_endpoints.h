@@ -43,6 +43,7 @@ class EtcdEndpoints {
   // instead of serving stale data or hanging.
   void AddMetadata(grpc::ClientContext& context) const;
 
+  const std::vector<EtcdMember>& members() const { return members_; }
   const EtcdMember& GetPreferredMember() const { return members_[preferred_index_]; }
   void ReportFailure(const EtcdMember& member);
 

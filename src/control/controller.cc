@@ -15,6 +15,7 @@
 #include "control/builds/services.h"
 #include "control/compaction/compactor.h"
 #include "control/connectivity_probe.h"
+#include "control/dependency_monitor.h"
 #include "control/drift/drift_monitor.h"
 #include "control/fleet/admin_service.h"
 #include "control/writes/fleet_write_logs.h"
@@ -61,7 +62,9 @@ class ElectedController final : public Controller {
         etcd_(etcd),
         store_(std::move(store)),
         connectivity_(etcd_, *security_, store_),
-        admin_service_(CreateAdminService(fleet_, *security_)),
+        dependencies_(etcd_, *store_, options_.etcd_history_retention),
+        admin_service_(CreateAdminService(
+            fleet_, [this] { return dependencies_.GetWarnings(); }, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
         worker_service_(CreateWorkerService(builds_, *security_)),
         log_service_(CreateLogService(log_leader_, *security_)) {}
@@ -169,7 +172,7 @@ class ElectedController final : public Controller {
       builds_.Exchange(*builds);
       drift_monitor.emplace(options_.drift, **builds, *traffic);
       compactor.emplace(options_.compaction, **builds, *traffic, *write_logs);
-      status = MaintainEtcdUntilTermEnds(*leadership, stop_token);
+      status = WaitUntilTermEnds(*leadership, stop_token);
     }
     connectivity_thread.request_stop();
     fleet_.Exchange(nullptr);
@@ -185,20 +188,12 @@ class ElectedController final : public Controller {
     write_logs->leader()->WaitUntilStopped();
   }
 
-  absl::Status MaintainEtcdUntilTermEnds(const Leadership& leadership,
-                                         const std::stop_token& stop_token) {
-    EtcdRevision retained_revision = leadership.fence().create_revision;
-    TimePoint retained_time = Clock::now();
+  absl::Status WaitUntilTermEnds(const Leadership& leadership, const std::stop_token& stop_token) {
     while (SleepUnlessStopped(kTermCheckInterval, stop_token)) {
       if (!leadership.IsHeld()) return absl::UnavailableError("etcd has not confirmed its lease");
       const absl::StatusOr<EtcdRevision> revision =
           etcd_.Commit(EtcdTransaction().IfLeader(leadership.fence()));
       if (absl::IsPermissionDenied(revision.status())) return revision.status();
-      if (revision.ok() && Clock::now() - retained_time >= options_.etcd_history_retention &&
-          etcd_.Compact(retained_revision).ok()) {
-        retained_revision = *revision;
-        retained_time = Clock::now();
-      }
     }
     return absl::CancelledError("it is shutting down");
   }
@@ -208,6 +203,7 @@ class ElectedController final : public Controller {
   EtcdClient& etcd_;
   const std::shared_ptr<ObjectStore> store_;
   ConnectivityProbe connectivity_;
+  DependencyMonitor dependencies_;
   LeaderScoped<FleetManager> fleet_;
   LeaderScoped<BuildManager> builds_;
   LeaderScoped<LogLeader> log_leader_;

@@ -14,6 +14,7 @@
 #include "build/worker.h"
 #include "catalog/build_catalog.h"
 #include "catalog/testing/etcd_server.h"
+#include "control/dependency_monitor.h"
 #include "dataset/generator.h"
 #include "etcd/etcd.grpc.pb.h"
 #include "flashvec/internal/build_task.pb.h"
@@ -312,7 +313,7 @@ TEST_F(ControllerTest, CollectsLateOutputAndDroppedIndexButNoUnknownPrefix) {
   EXPECT_TRUE(WaitUntilBuildObjectsAre({foreign_key}));
 }
 
-TEST_F(ControllerTest, DeletesOldRecordsAndCompactsEtcdHistory) {
+TEST_F(ControllerTest, DeletesOldRecordsAndReportsEtcdHistoryWithoutCompactingIt) {
   etcd_history_retention_ = {};
   StartController();
   pb::BuildRecord old_record;
@@ -325,14 +326,31 @@ TEST_F(ControllerTest, DeletesOldRecordsAndCompactsEtcdHistory) {
 
   etcdserverpb::KV::Stub etcd(
       CreateGrpcChannel(etcd_server_.GetOptions().endpoints[0], *security_, std::nullopt).value());
-  etcdserverpb::RangeRequest request;
-  request.set_key("key");
-  request.set_revision(revision);
+  const auto has_history_warning = [&] {
+    const auto status =
+        channel_->Call(&v1::AdminService::Stub::GetClusterStatus, v1::GetClusterStatusRequest());
+    return std::ranges::any_of(status.value().warnings(), [](const std::string& warning) {
+      return warning.ends_with("auto-compaction-retention");
+    });
+  };
+  EXPECT_TRUE(WaitUntil(has_history_warning));
+  EXPECT_OK(etcd_->ReadAtRevision(revision).status());
   EXPECT_TRUE(WaitUntil([&] {
+    etcdserverpb::CompactRequest request;
+    request.set_revision(etcd_->Commit(EtcdTransaction().Put("key", "value")).value());
     grpc::ClientContext context;
-    etcdserverpb::RangeResponse response;
-    return etcd.Range(&context, request, &response).error_code() == grpc::OUT_OF_RANGE;
+    etcdserverpb::IgnoredResponse response;
+    return etcd.Compact(&context, request, &response).ok() && !has_history_warning();
   }));
+}
+
+TEST(DependencyMonitorTest, ComparesEtcdVersionsNumerically) {
+  for (const char* version : {"3.5.13", "3.5.100", "3.6.0-rc.1", "3.10.0", "4.0.0"}) {
+    EXPECT_TRUE(IsSupportedEtcdVersion(version)) << version;
+  }
+  for (const char* version : {"3.4.16", "3.4.37", "3.5.2", "3.6", ""}) {
+    EXPECT_FALSE(IsSupportedEtcdVersion(version)) << version;
+  }
 }
 
 TEST_F(ControllerTest, KeepsTheLast100RecordsOfEachIndex) {

@@ -32,6 +32,9 @@ absl::StatusOr<CommandResult> RunStatus(const GlobalOptions& global, const NoArg
     absl::StrAppend(&result.text, "\nBuilding ", build.index(), " version ", build.version(), ": ",
                     FormatBuildProgress(build), "\n");
   }
+  for (const std::string& warning : status.warnings()) {
+    absl::StrAppend(&result.text, "\nWarning: ", warning, "\n");
+  }
   return result;
 }
 

@@ -18,13 +18,19 @@ constexpr std::chrono::milliseconds kCancellationPollInterval(100);
 
 class AdminService final : public v1::AdminService::Service {
  public:
-  AdminService(const LeaderScoped<FleetManager>& fleet, const Security& security)
-      : fleet_(fleet), security_(security) {}
+  AdminService(const LeaderScoped<FleetManager>& fleet,
+               std::function<std::vector<std::string>()> get_warnings, const Security& security)
+      : fleet_(fleet), get_warnings_(std::move(get_warnings)), security_(security) {}
 
   grpc::Status GetClusterStatus(grpc::ServerContext* context, const v1::GetClusterStatusRequest*,
                                 v1::ClusterStatus* response) override {
     return HandleCall(*context, Role::kQuery, *response,
-                      [](FleetManager& fleet) { return fleet.GetClusterStatus(); });
+                      [this](FleetManager& fleet) -> absl::StatusOr<v1::ClusterStatus> {
+                        ASSIGN_OR_RETURN(v1::ClusterStatus status, fleet.GetClusterStatus());
+                        for (const std::string& warning : get_warnings_())
+                          status.add_warnings(warning);
+                        return status;
+                      });
   }
 
   grpc::Status GetIndex(grpc::ServerContext* context, const v1::GetIndexRequest* request,
@@ -137,6 +143,7 @@ class AdminService final : public v1::AdminService::Service {
   }
 
   const LeaderScoped<FleetManager>& fleet_;
+  const std::function<std::vector<std::string>()> get_warnings_;
   const Security& security_;
   CommandTracker publish_calls_{64};
   CommandTracker denylist_calls_{64};
@@ -147,9 +154,10 @@ class AdminService final : public v1::AdminService::Service {
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> CreateAdminService(const LeaderScoped<FleetManager>& fleet,
-                                                  const Security& security) {
-  return std::make_unique<AdminService>(fleet, security);
+std::unique_ptr<grpc::Service> CreateAdminService(
+    const LeaderScoped<FleetManager>& fleet, std::function<std::vector<std::string>()> get_warnings,
+    const Security& security) {
+  return std::make_unique<AdminService>(fleet, std::move(get_warnings), security);
 }
 
 }  // namespace flashvec

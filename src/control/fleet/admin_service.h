@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include <grpcpp/impl/service_type.h>
 
@@ -12,7 +15,8 @@ namespace flashvec {
 
 // Returns the implementation of v1::AdminService. Reading needs Role::kQuery, and every change
 // Role::kAdmin. The arguments must outlive the result.
-std::unique_ptr<grpc::Service> CreateAdminService(const LeaderScoped<FleetManager>& fleet,
-                                                  const Security& security);
+std::unique_ptr<grpc::Service> CreateAdminService(
+    const LeaderScoped<FleetManager>& fleet, std::function<std::vector<std::string>()> get_warnings,
+    const Security& security);
 
 }  // namespace flashvec
