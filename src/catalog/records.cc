@@ -34,6 +34,9 @@ v1::RecallSummary SummarizeRecall(const pb::VersionManifest& manifest) {
     result.set_recall_mean_upper(measured.recall_mean_upper());
     result.set_recall_p01(measured.recall_p01());
     result.set_reads_mean(measured.reads_mean());
+    result.set_read_bytes_mean(static_cast<uint64_t>(measured.reads_mean() * codec.list_bytes()));
+    result.set_uses_precise_lists(measured.k() <
+                                  manifest.probe_model().tier_limits().min_compact_k());
     result.set_routing_bytes_mean(measured.routing_bytes_mean());
     result.set_routing_bytes_max(measured.routing_bytes_max());
   }

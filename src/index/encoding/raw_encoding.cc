@@ -7,6 +7,7 @@
 
 #include <absl/log/check.h>
 
+#include "index/encoding/fixed_point_encoding.h"
 #include "index/encoding/list_layout.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -26,16 +27,17 @@ using FloatTag = hn::CappedTag<float, kMaxLaneCount>;
 using Floats = hn::Vec<FloatTag>;
 constexpr size_t kLanes = hn::MaxLanes(FloatTag());
 
-template <typename Component>
-Floats LoadComponents(const char* bytes) {
-  const hn::Rebind<Component, FloatTag> tag;
+// Integers are widened to 32 bits.
+template <typename Value>
+auto LoadValues(const char* bytes) {
+  const hn::Rebind<Value, FloatTag> tag;
   const hn::Repartition<uint8_t, decltype(tag)> byte_tag;
   const auto values =
       hn::BitCast(tag, hn::LoadU(byte_tag, reinterpret_cast<const uint8_t*>(bytes)));
-  if constexpr (std::is_same_v<Component, float>) {
+  if constexpr (std::is_same_v<Value, float>) {
     return values;
   } else {
-    return hn::ConvertTo(FloatTag(), hn::PromoteTo(hn::RebindToSigned<FloatTag>(), values));
+    return hn::PromoteTo(hn::RebindToSigned<FloatTag>(), values);
   }
 }
 
@@ -48,18 +50,44 @@ struct RawScan {
   // Inner product only: subtracted from the entries. Empty stands for zeros.
   std::span<const float> origin;
   const char* columns;
+  const char* center;  // Only for FixedPoint.
   size_t capacity;
   float distance_scale;
   // The terms of this many dimensions are summed by themselves first.
   size_t block_size;
 };
 
+// The `Component` of RAW_TYPE_FIXED20.
+struct FixedPoint;
+
+// Returns component `i` of kLanes entries.
+template <typename Component>
+HWY_INLINE Floats LoadComponents(const RawScan& scan, size_t i, size_t first_entry) {
+  const FloatTag tag;
+  const size_t index = i * scan.capacity + first_entry;
+  if constexpr (std::is_same_v<Component, float>) {
+    return LoadValues<float>(scan.columns + index * sizeof(float));
+  } else if constexpr (std::is_same_v<Component, FixedPoint>) {
+    const FixedPointLayout layout(scan.query.size(), scan.capacity);
+    const auto nibbles = LoadValues<uint8_t>(scan.columns + layout.low_bits_offset +
+                                             i / 2 * scan.capacity + first_entry);
+    const auto codes = hn::OrAnd(hn::ShiftLeft<4>(LoadValues<int16_t>(scan.columns + 2 * index)),
+                                 hn::ShiftRightSame(nibbles, static_cast<int>(i % 2 * 4)),
+                                 hn::Set(hn::RebindToSigned<FloatTag>(), 15));
+    const Floats scales =
+        LoadValues<float>(scan.columns + layout.scales_offset + first_entry * sizeof(float));
+    return hn::Add(hn::Set(tag, LoadUnaligned<float>(scan.center + i * sizeof(float))),
+                   hn::Mul(hn::ConvertTo(tag, codes), scales));
+  } else {
+    return hn::ConvertTo(tag, LoadValues<Component>(scan.columns + index));
+  }
+}
+
 // Covers the entries in [first_entry, end) with tiles of kVectorCount vectors, whose sums stay in
 // registers, and one smaller tile.
 template <typename Component, bool kIsInnerProduct, size_t kVectorCount = 4>
 void ScoreTiles(const RawScan& scan, size_t first_entry, size_t end, float* distances) {
   const FloatTag tag;
-  constexpr size_t kVectorBytes = kLanes * sizeof(Component);
   for (; first_entry + kVectorCount * kLanes <= end; first_entry += kVectorCount * kLanes) {
     Floats totals[kVectorCount];
     HWY_UNROLL(4)
@@ -73,11 +101,10 @@ void ScoreTiles(const RawScan& scan, size_t first_entry, size_t end, float* dist
         const Floats component = hn::Set(tag, scan.query[i]);
         const Floats origin =
             kIsInnerProduct ? hn::Set(tag, scan.origin.empty() ? 0 : scan.origin[i]) : component;
-        const char* column = scan.columns + (i * scan.capacity + first_entry) * sizeof(Component);
         HWY_UNROLL(4)
         for (size_t v = 0; v < kVectorCount; ++v) {
           const Floats difference =
-              hn::Sub(LoadComponents<Component>(column + v * kVectorBytes), origin);
+              hn::Sub(LoadComponents<Component>(scan, i, first_entry + v * kLanes), origin);
           sums[v] = kIsInnerProduct ? hn::Sub(sums[v], hn::Mul(difference, component))
                                     : hn::Add(sums[v], hn::Mul(difference, difference));
         }
@@ -113,6 +140,7 @@ void ScoreRawList(const Codec& codec, std::span<const float> query, const char* 
   const RawScan scan{.query = query,
                      .origin = codec.GetDistanceOrigin(),
                      .columns = list + ListLayout::kCodesOffset,
+                     .center = list + codec.layout().reference_offset,
                      .capacity = codec.list_capacity(),
                      .distance_scale = metric == kCosine ? 0.5F : 1.0F,
                      .block_size = has_one_block ? query.size() : kBlockSize};
@@ -121,6 +149,8 @@ void ScoreRawList(const Codec& codec, std::span<const float> query, const char* 
       return ScoreColumns<uint8_t>(metric, scan, entry_count, distances);
     case pb::RAW_TYPE_INT8:
       return ScoreColumns<int8_t>(metric, scan, entry_count, distances);
+    case pb::RAW_TYPE_FIXED20:
+      return ScoreColumns<FixedPoint>(metric, scan, entry_count, distances);
     default:
       return ScoreColumns<float>(metric, scan, entry_count, distances);
   }
@@ -159,6 +189,8 @@ void EncodeRawEntries(const Codec& codec, MatrixView vectors, char* list) {
       return WriteColumns<uint8_t>(vectors, codec.list_capacity(), columns);
     case pb::RAW_TYPE_INT8:
       return WriteColumns<int8_t>(vectors, codec.list_capacity(), columns);
+    case pb::RAW_TYPE_FIXED20:
+      return EncodeFixedPointEntries(codec, vectors, list);
     default:
       return WriteColumns<float>(vectors, codec.list_capacity(), columns);
   }
