@@ -9,6 +9,7 @@
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/code_filter.h"
 #include "index/codec_selection/codec_selection.h"
+#include "index/kernels/cluster_refinement.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
 #include "index/routing/group_block.h"
@@ -170,11 +171,15 @@ void AppendPreciseLists(const Codec& codec, uint32_t partition, MatrixView vecto
   }
   std::vector<Rows> lists;
   const size_t capacity = codec.GetPreciseListCodec()->list_capacity();
+  // A precise tier is read often enough to be worth better clusters, which need free entries.
+  const bool is_refined = codec.ToProto().has_precise_tier();
+  const size_t size = is_refined ? capacity - capacity / 32 : capacity;
   if (previous_centroids.row_count() > 0 && !rows.empty()) {
-    lists = DivideByCentroids(vectors, rows, capacity, previous_centroids);
+    lists = DivideByCentroids(vectors, rows, size, previous_centroids);
   } else {
-    AppendClusters(vectors, rows, capacity, lists);
+    AppendClusters(vectors, rows, size, lists);
   }
+  if (is_refined) RefineClusters(vectors, capacity, lists);
   AppendGroup(codec, partition, vectors, lists, proposals, layout);
 }
 

@@ -5,6 +5,7 @@
 #include <isa-l/crc.h>
 
 #include "index/encoding/attribute_layout.h"
+#include "index/encoding/fixed_point_encoding.h"
 #include "index/encoding/packed_ids.h"
 #include "index/encoding/residual_format.h"
 #include "util/hash.h"
@@ -13,6 +14,9 @@ namespace flashvec {
 
 size_t GetCodeBytes(const pb::Codec& codec) {
   if (codec.encoding() == pb::ENCODING_RESIDUAL) return codec.code_words() * sizeof(uint32_t);
+  if (codec.raw_type() == pb::RAW_TYPE_FIXED20) {
+    return FixedPointLayout(codec.dimension(), /*capacity=*/1).end_offset;
+  }
   return codec.dimension() * (codec.raw_type() == pb::RAW_TYPE_FLOAT32 ? sizeof(float) : 1);
 }
 
@@ -27,6 +31,9 @@ ListLayout ComputeListLayout(const pb::Codec& codec) {
   layout.factors_offset = ListLayout::kCodesOffset + capacity * GetCodeBytes(codec);
   layout.reference_offset = layout.factors_offset + capacity * factor_bytes;
   layout.fields_offset = layout.reference_offset + quad_count * kQuadSize * sizeof(int16_t);
+  if (!is_residual && codec.raw_type() == pb::RAW_TYPE_FIXED20) {
+    layout.fields_offset += codec.dimension() * sizeof(float);
+  }
   layout.ids_offset = layout.fields_offset + field_count * sizeof(Field);
   size_t end_offset = layout.ids_offset + GetPackedIdBytes(capacity, codec.id_bits());
   for (const pb::AttributeColumn& column : codec.attributes()) {
