@@ -1,9 +1,13 @@
-"""A node whose drives are unequal, or on a file system that fills up or stalls."""
+"""A node whose drives are unequal, reordered, lost, or on a full or stalled file system."""
 
+import contextlib
 import fcntl
 import os
+import re
+import urllib.request
 from pathlib import Path
 
+import grpc
 import pytest
 
 from harness import generate_dataset, run_command, wait_until
@@ -95,3 +99,98 @@ def test_node_keeps_its_lists_and_capacity_when_small_drives_are_added(start_clu
     assert int(cluster.get_status()["nodes"][0]["drive_capacity_bytes"]) == (64 << 20) + 2 * 4096
     cluster.build("items", dataset.base_path, **BUILD_OPTIONS)
     assert {row["version"] for row in cluster.search("items", dataset.query_path, 10)} == {2}
+
+
+@pytest.fixture
+def served_cluster(start_cluster, tmp_path):
+    """Returns a cluster whose only node has 12 drives, and a function that returns its answers."""
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=12, drive_size_mb=64)
+    dataset = generate_dataset(tmp_path, 20_000, dimension=64, query_count=20)
+    cluster.build("items", dataset.base_path, copies=1, **BUILD_OPTIONS)
+    return cluster, lambda: [row["ids"] for row in cluster.search("items", dataset.query_path, 10)]
+
+
+def list_drive_paths(cluster):
+    return [Path(path) for path in cluster.read_config("node0")["node"]["drives"]]
+
+
+def read_drive_metric(cluster, name):
+    address = cluster.read_config("node0")["node"]["http_address"]
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}/metrics") as response:
+        text = response.read().decode()
+    return list(map(float, re.findall(rf"^flashvec_drive_{name}{{.* (\S+)$", text, re.MULTILINE)))
+
+
+def test_reordered_drives_are_recognized_and_only_a_dead_one_is_downloaded(served_cluster):
+    cluster, search = served_cluster
+    expected_ids = search()
+    allocated_bytes = read_drive_metric(cluster, "allocated_bytes")
+    assert min(allocated_bytes) > 0
+    paths = list_drive_paths(cluster)
+
+    def rotate_drives():
+        cluster.kill("node0")
+        temporary_paths = [path.rename(path.with_suffix(".renamed")) for path in paths]
+        for source, target in zip(temporary_paths, paths[1:] + paths[:1], strict=True):
+            source.rename(target)
+
+    rotate_drives()
+    cluster.restart("node0")
+    assert search() == expected_ids
+    assert sum(read_drive_metric(cluster, "written_bytes_total")) == 0
+
+    rotate_drives()
+    paths[5].unlink()
+    paths[5].symlink_to("missing")
+    cluster.restart("node0")
+    assert search() == expected_ids
+    assert not paths[5].exists()
+    written_bytes = sum(read_drive_metric(cluster, "written_bytes_total"))
+    assert allocated_bytes[3] <= written_bytes < sum(allocated_bytes) / 4
+    wait_until(lambda: cluster.get_status()["nodes"][0]["failed_drives"] == [5])
+    assert cluster.get_status()["nodes"][0]["errors"] == [
+        f"drive {paths[5]}: the symbolic link is dangling"
+    ]
+
+
+def test_files_of_unmounted_drives_are_not_created(cluster):
+    cluster.kill("node0")
+    # These are from the node's first start, before the file system was mounted over them.
+    for path in list_drive_paths(cluster):
+        path.unlink()
+    node = cluster.spawn("--config", cluster.directory / "node0/config.toml", "serve")
+    assert "drives/node0 is not mounted" in node.communicate(timeout=60)[1]
+    assert not any(path.exists() for path in list_drive_paths(cluster))
+
+
+def test_node_with_empty_drives_is_healthy_only_after_its_download(served_cluster):
+    cluster, search = served_cluster
+    expected_ids = search()
+    cluster.kill("node0")
+    first_page = list_drive_paths(cluster)[0].read_bytes()[:4096]
+    for path in list_drive_paths(cluster):
+        path.unlink()
+    object_paths = filter(Path.is_file, (cluster.directory / "store").rglob("*"))
+    list_paths = []
+    for path in object_paths:
+        # The garbage collector deletes other objects meanwhile.
+        with contextlib.suppress(FileNotFoundError):
+            if first_page in path.read_bytes():
+                list_paths.append(path)
+    hidden_paths = [path.rename(f"{path}.hidden") for path in list_paths]
+    assert hidden_paths
+    cluster.restart("node0", wait=False)
+
+    def is_healthy():
+        address = cluster.read_config("node0")["node"]["grpc_address"]
+        with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+            # A HealthCheckResponse with the status SERVING.
+            return channel.unary_unary("/grpc.health.v1.Health/Check")(b"", 60) == b"\x08\x01"
+
+    wait_until(lambda: "cannot load shard" in str(cluster.get_status()["nodes"][0]["errors"]))
+    assert not is_healthy()
+    for hidden_path, path in zip(hidden_paths, list_paths, strict=True):
+        hidden_path.rename(path)
+    wait_until(is_healthy)
+    assert search() == expected_ids

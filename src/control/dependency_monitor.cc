@@ -83,7 +83,7 @@ void DependencyMonitor::StartCheck(Duration interval, std::function<CheckResult(
 DependencyMonitor::CheckResult DependencyMonitor::CheckEtcdHistory() {
   if (old_revision_ > 0) {
     if (Clock::now() - old_revision_time_ < etcd_history_retention_) return "";
-    const absl::Status status = etcd_.ReadAtRevision(old_revision_).status();
+    absl::Status status = etcd_.ReadAtRevision(old_revision_).status();
     if (status.ok()) {
       return absl::StrFormat(
           "etcd has kept its history for over controller.etcd_history_retention_s = %g and may "

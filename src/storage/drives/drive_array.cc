@@ -12,6 +12,7 @@
 
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
 
 #include "storage/drives/drive.h"
 #include "storage/drives/drive_size_limit.h"
