@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/audit/audit_tasks.h"
@@ -93,6 +94,23 @@ std::vector<pb::TaskInput> DivideRows(const pb::Snapshot& snapshot, const pb::An
   return parts;
 }
 
+AnswerScore ScoreAnswer(const pb::SampledAnswer& answer, std::span<const ExactNeighbor> neighbors,
+                        const absl::flat_hash_map<uint64_t, uint64_t>& first_write_revisions) {
+  const RecallScorer scorer(neighbors);
+  AnswerScore score{.recall = scorer.ComputeRecall(answer.ids(), answer.k())};
+  if (first_write_revisions.empty() || neighbors.empty()) return score;
+  const absl::flat_hash_set<uint64_t> result_ids(answer.ids().begin(), answer.ids().end());
+  // No particular one of the ties that extend beyond k must be in the answer.
+  const auto [first_tie, tie_end] = scorer.FindTieGroup(answer.k());
+  for (const ExactNeighbor& row : neighbors.first(tie_end <= answer.k() ? tie_end : first_tie)) {
+    const auto write = first_write_revisions.find(row.id);
+    if (write == first_write_revisions.end() || write->second > answer.revision()) continue;
+    ++score.written_neighbor_count;
+    score.written_hit_count += result_ids.count(row.id);
+  }
+  return score;
+}
+
 StagePlan PlanAuditStage(std::string name, const pb::TaskInput& common_input,
                          std::span<const pb::TaskInput> parts) {
   StagePlan plan{.name = std::move(name)};
@@ -107,11 +125,12 @@ StagePlan PlanAuditStage(std::string name, const pb::TaskInput& common_input,
 
 }  // namespace
 
-absl::StatusOr<std::vector<double>> ScoreAnswers(const pb::VersionManifest& manifest,
-                                                 const pb::ObjectRef& denylist,
-                                                 const pb::AnswerSample& sample, ObjectStore& store,
-                                                 const std::string& object_prefix,
-                                                 StageFunction run_stage) {
+absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest& manifest,
+                                                      const pb::ObjectRef& denylist,
+                                                      const pb::AnswerSample& sample,
+                                                      ObjectStore& store,
+                                                      const std::string& object_prefix,
+                                                      StageFunction run_stage) {
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
   RETURN_IF_ERROR(AddContext(CheckSnapshotUnchanged(snapshot, store),
                              "a version of format 1 or 2 needs its input files; build a new one"));
@@ -148,13 +167,19 @@ absl::StatusOr<std::vector<double>> ScoreAnswers(const pb::VersionManifest& mani
 
   ASSIGN_OR_RETURN(GroundTruth exact_neighbors,
                    find_neighbors(pb::TASK_SEARCH_EXACTLY, "search-exactly"));
-  std::vector<double> recalls(exact_neighbors.size());
+  absl::flat_hash_map<uint64_t, uint64_t> first_write_revisions;
+  for (const pb::RowChanges& changes : answers.changes()) {
+    if (!changes.removes_rows()) continue;
+    for (const uint64_t id : changes.ids())
+      first_write_revisions.try_emplace(id, changes.revision());
+  }
+  std::vector<AnswerScore> scores(exact_neighbors.size());
   for (int index = 0; index < sample.answers().size(); ++index) {
     const pb::SampledAnswer& answer = sample.answers(index);
     SubtractOriginDistance(manifest.codec(), answer.query(), exact_neighbors[index]);
-    recalls[index] = RecallScorer(exact_neighbors[index]).ComputeRecall(answer.ids(), answer.k());
+    scores[index] = ScoreAnswer(answer, exact_neighbors[index], first_write_revisions);
   }
-  return recalls;
+  return scores;
 }
 
 }  // namespace flashvec

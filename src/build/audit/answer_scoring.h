@@ -22,13 +22,21 @@ namespace flashvec {
 // Runs every task of the plan with RunTask, and returns the results in any order.
 using StageFunction = absl::FunctionRef<absl::StatusOr<StageResults>(StagePlan)>;
 
-// Returns the recall of each answer, all of which came from `manifest` under `denylist`. Writes
+struct AnswerScore {
+  double recall = 0;
+  // The exact neighbors that were upserted after the base revision, and those that the answer has.
+  uint32_t written_neighbor_count = 0;
+  uint32_t written_hit_count = 0;
+};
+
+// Returns the score of each answer, all of which came from `manifest` under `denylist`. Writes
 // below `object_prefix`, which the caller deletes. Returns the errors of `store` and `run_stage`,
 // or FAILED_PRECONDITION for a version without stored rows whose input files have changed.
-absl::StatusOr<std::vector<double>> ScoreAnswers(const pb::VersionManifest& manifest,
-                                                 const pb::ObjectRef& denylist,
-                                                 const pb::AnswerSample& sample, ObjectStore& store,
-                                                 const std::string& object_prefix,
-                                                 StageFunction run_stage);
+absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest& manifest,
+                                                      const pb::ObjectRef& denylist,
+                                                      const pb::AnswerSample& sample,
+                                                      ObjectStore& store,
+                                                      const std::string& object_prefix,
+                                                      StageFunction run_stage);
 
 }  // namespace flashvec

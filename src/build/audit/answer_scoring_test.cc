@@ -57,12 +57,17 @@ class AnswerScoringTest : public BuildFixture {
       }
       return results;
     };
-    return ScoreAnswers(manifest_, denylist, sample_, *store_, "audit", run_stage);
+    ASSIGN_OR_RETURN(scores_,
+                     ScoreAnswers(manifest_, denylist, sample_, *store_, "audit", run_stage));
+    std::vector<double> recalls(scores_.size());
+    std::ranges::transform(scores_, recalls.begin(), &AnswerScore::recall);
+    return recalls;
   }
 
   pb::BuildSpec spec_;
   pb::VersionManifest manifest_;
   pb::AnswerSample sample_;
+  std::vector<AnswerScore> scores_;
 };
 
 TEST_F(AnswerScoringTest, ScoresEachAnswerAgainstTheRowsOfItsRevision) {
@@ -93,6 +98,12 @@ TEST_F(AnswerScoringTest, ScoresEachAnswerAgainstTheRowsOfItsRevision) {
     }
   }
   EXPECT_THAT(ScoreSample().value(), ElementsAre(1, 1, 1, 1, 1, 0.5, 0.5, 0.5, 0.5));
+  std::string written_recalls;
+  for (const AnswerScore& score : scores_) {
+    absl::StrAppend(&written_recalls, score.written_hit_count, "/", score.written_neighbor_count,
+                    " ");
+  }
+  EXPECT_EQ(written_recalls, "0/0 1/1 1/1 0/0 1/1 0/1 1/1 0/0 0/1 ");
 }
 
 TEST_F(AnswerScoringTest, ScoresEachAnswerAtItsOwnKWithoutTheInputFiles) {

@@ -92,6 +92,10 @@ void AddQueryMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
     metrics.AddValue("audited_recall", "Mean recall of a sample of the cluster's recent answers.",
                      audit.recall_mean(), labels);
     metrics.AddValue("audited_queries", "The size of that sample.", audit.query_count(), labels);
+    if (!audit.has_written_row_recall()) continue;
+    metrics.AddValue("audited_written_row_recall",
+                     "Its recall among the rows that await compaction.", audit.written_row_recall(),
+                     labels);
   }
 }
 

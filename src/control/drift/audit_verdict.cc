@@ -242,6 +242,29 @@ std::optional<RecallViolation> CheckKinds(const Answers& answers, Metric metric,
   return violation;
 }
 
+std::optional<RecallViolation> CheckWrittenRows(std::span<const AuditedAnswer> answers,
+                                                double target) {
+  Answers distinct = RemoveRepeats(answers).answers;
+  std::erase_if(distinct,
+                [](const AuditedAnswer* answer) { return answer->written_neighbor_count == 0; });
+  if (distinct.size() < kMinKindSize) return std::nullopt;
+  // The misses of one answer are not independent.
+  SampleMoments surplus_hits;
+  for (const AuditedAnswer* answer : distinct) {
+    surplus_hits.AddValue(answer->written_hit_count - target * answer->written_neighbor_count);
+  }
+  if (!IsRecallBelow(surplus_hits.GetMean() + kStandardErrorCount * surplus_hits.GetStandardError(),
+                     0)) {
+    return std::nullopt;
+  }
+  RecallViolation violation =
+      MakeViolation(absl::StrFormat("%d queries have a recall of %.3f among the written rows",
+                                    distinct.size(), ComputeWrittenRowRecall(answers).value_or(0)),
+                    distinct);
+  violation.concerns_written_rows = true;
+  return violation;
+}
+
 std::optional<RecallViolation> CheckAnswers(std::span<const AuditedAnswer> answers,
                                             const v1::VersionSummary& version) {
   const auto [distinct, effective_count] = RemoveRepeats(answers);
@@ -315,8 +338,19 @@ std::vector<float> SampleQueriesBelowRange(std::span<const AuditedAnswer> answer
 
 }  // namespace
 
+std::optional<double> ComputeWrittenRowRecall(std::span<const AuditedAnswer> answers) {
+  double neighbor_count = 0;
+  double hit_count = 0;
+  for (const AuditedAnswer& answer : answers) {
+    neighbor_count += answer.written_neighbor_count;
+    hit_count += answer.written_hit_count;
+  }
+  return neighbor_count > 0 ? std::optional(hit_count / neighbor_count) : std::nullopt;
+}
+
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version) {
+  if (auto violation = CheckWrittenRows(answers, version.recall().target())) return violation;
   std::optional<RecallViolation> violation = CheckAnswers(answers, version);
   if (!violation) return std::nullopt;
   violation->missed_request = FindMissedRequest(answers, version);

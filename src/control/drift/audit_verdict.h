@@ -21,7 +21,13 @@ struct AuditedAnswer {
   uint32_t list_count = 0;
   double recall = 0;
   bool is_near_denied_ids = false;
+  // See AnswerScore.
+  uint32_t written_neighbor_count = 0;
+  uint32_t written_hit_count = 0;
 };
+
+// Among the written rows alone. Returns nullopt if no answer needed one.
+std::optional<double> ComputeWrittenRowRecall(std::span<const AuditedAnswer> answers);
 
 struct RecallViolation {
   // For the log, such as "the 80 queries with the largest k have a mean recall of 0.812".
@@ -34,14 +40,17 @@ struct RecallViolation {
   bool misses_mean_below_range = false;
   // See DriftCorrection.queries_below_range.
   std::vector<float> queries_below_range;
+  // The written rows miss the target, which no list count changes.
+  bool concerns_written_rows = false;
 };
 
-// Checks the mean over all requests, the 1% rule, the promised quantile, and the mean of each kind
-// of query. A kind is 2%, 5% or 20% of the distinct queries: those nearest to a query with a low
-// recall, or those at one end of the order by k, by exclusions, by lists read or by the distance
-// from other queries. One query with 2% of the requests is also a kind. The mean and the shares
-// count both distinct queries and requests. `answers` must be in an order that does not depend on
-// their recall. The queries near denied ids are a kind, however few they are.
+// Checks the mean among the written rows, that over all requests, the 1% rule, the promised
+// quantile, and the mean of each kind of query. A kind is 2%, 5% or 20% of the distinct queries:
+// those nearest to a query with a low recall, or those at one end of the order by k, by exclusions,
+// by lists read or by the distance from other queries. One query with 2% of the requests is also a
+// kind. The mean and the shares count both distinct queries and requests. `answers` must be in an
+// order that does not depend on their recall. The queries near denied ids are a kind, however few
+// they are.
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version);
 

@@ -48,6 +48,19 @@ TEST_F(AuditVerdictTest, AcceptsNoiseAroundAHealthyMean) {
   }
 }
 
+TEST_F(AuditVerdictTest, JudgesTheWrittenRowsAlone) {
+  for (const double written_recall : {0.9, 0.88}) {
+    answers_.clear();
+    for (AuditedAnswer& answer : AddAnswers(1000, 0.92)) {
+      for (; answer.written_neighbor_count < 10; ++answer.written_neighbor_count) {
+        if (random_.NextUniform() < written_recall) ++answer.written_hit_count;
+      }
+    }
+    EXPECT_NEAR(ComputeWrittenRowRecall(answers_).value_or(0), written_recall, 0.01);
+    EXPECT_EQ(GetViolation().concerns_written_rows, written_recall < 0.9);
+  }
+}
+
 TEST_F(AuditVerdictTest, DetectsASingleQueryNearDeniedIds) {
   AddAnswers(2000, 0.91)[0].is_near_denied_ids = true;
   EXPECT_EQ(GetViolation().description, "none");

@@ -90,7 +90,11 @@ absl::Status DriftCorrector::AdvanceCorrection(const v1::VersionInfo& version,
       !backoff_.IsCorrectionDue(affected_queries_, now)) {
     return absl::OkStatus();
   }
-  return StartRecalibration();
+  if (!violation || !violation->concerns_written_rows || !options_.rebuild_if_out_of_reach) {
+    return StartRecalibration();
+  }
+  RecordCorrection();
+  return StartRebuild(version);
 }
 
 void DriftCorrector::TrackViolation(const v1::VersionInfo& version,
@@ -109,18 +113,22 @@ void DriftCorrector::TrackViolation(const v1::VersionInfo& version,
   detection_time_ = Clock::now();
 }
 
-absl::Status DriftCorrector::StartRecalibration() {
-  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index_, model_tag_));
-  if (std::ranges::any_of(unfinished, &v1::StartBuildRequest::recalibrate) ||
-      std::ranges::any_of(unfinished, &v1::StartBuildRequest::rebuild)) {
-    return absl::OkStatus();
-  }
+void DriftCorrector::RecordCorrection() {
   const TimePoint now = Clock::now();
   if (backoff_.HasExpired(now)) corrected_queries_.Clear();
   backoff_.RecordCorrection(affected_queries_, now);
   ScaleWeights(1, affected_queries_);
   corrected_queries_ = MergeLiveQueries(std::array{corrected_queries_, affected_queries_},
                                         kMaxCalibrationQueryCount);
+}
+
+absl::Status DriftCorrector::StartRecalibration() {
+  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index_, model_tag_));
+  if (std::ranges::any_of(unfinished, &v1::StartBuildRequest::recalibrate) ||
+      std::ranges::any_of(unfinished, &v1::StartBuildRequest::rebuild)) {
+    return absl::OkStatus();
+  }
+  RecordCorrection();
   v1::StartBuildRequest request;
   request.set_recalibrate(true);
   return StartBuild(std::move(request));
@@ -147,7 +155,10 @@ absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) 
   if (is_rebuild_ || !is_out_of_reach || !options_.rebuild_if_out_of_reach || !detection_time_) {
     return absl::OkStatus();
   }
+  return StartRebuild(version);
+}
 
+absl::Status DriftCorrector::StartRebuild(const v1::VersionInfo& version) {
   // A build of newer data would replace the rebuilt version.
   ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index_, model_tag_));
   // Only the build's record, if etcd still has it, holds the options of a version of format 1 or 2.

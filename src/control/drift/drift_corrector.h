@@ -33,7 +33,9 @@ class DriftCorrector {
  private:
   void TrackViolation(const v1::VersionInfo& version,
                       const std::optional<RecallViolation>& violation);
+  void RecordCorrection();
   absl::Status StartRecalibration();
+  absl::Status StartRebuild(const v1::VersionInfo& version);
   // Follows a recalibration that is out of reach by a rebuild.
   absl::Status FollowStartedBuild(const v1::VersionInfo& version);
   // Both do nothing if the nodes have too few queries. The first also records an outage.

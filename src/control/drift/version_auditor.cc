@@ -176,12 +176,14 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
     return RunStage(std::move(plan), prefix, stop_token, on_progress);
   };
   ASSIGN_OR_RETURN(
-      const std::vector<double> recalls,
+      const std::vector<AnswerScore> scores,
       ScoreAnswers(manifest, denylist_copy, scored_sample, context_.store, prefix, run_stage));
   for (int i = 0; i < scored_sample.answers_size(); ++i) {
     // Results that were denied later count as hits, so a denial never lowers an earlier score.
     const double scored_k = scored_sample.answers(i).k();
-    batch[i].recall = recalls[i] + (1 - recalls[i]) * (1 - scored_k / batch[i].k);
+    batch[i].recall = scores[i].recall + (1 - scores[i].recall) * (1 - scored_k / batch[i].k);
+    batch[i].written_neighbor_count = scores[i].written_neighbor_count;
+    batch[i].written_hit_count = scores[i].written_hit_count;
   }
   return batch;
 }
@@ -231,6 +233,8 @@ void VersionAuditor::EvaluateBatch(std::vector<AuditedAnswer> batch) {
   report_.set_query_count(recalls.count());
   report_.set_recall_mean(recalls.GetMean());
   report_.set_recall_variance(recalls.GetVariance());
+  report_.clear_written_row_recall();
+  if (const auto recall = ComputeWrittenRowRecall(window_)) report_.set_written_row_recall(*recall);
 }
 
 }  // namespace flashvec
