@@ -59,9 +59,6 @@ def test_written_rows_get_the_values_of_an_export_that_changes_a_type(cluster):
     assert search_all_ids(client, "types", filter={"brand": "b7"}) == set(range(ROW_COUNT))
 
 
-@pytest.mark.xfail(
-    reason="only automatic compactions are followed", strict=True, raises=AssertionError
-)
 def test_rollback_returns_to_the_previous_build_after_a_rebuilt_one_is_published(cluster):
     build_export(cluster, "items", {})
     build_export(cluster, "items", {"id": IDS + ROW_COUNT})

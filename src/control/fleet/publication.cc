@@ -61,8 +61,10 @@ bool DisplacesRollbackVersion(const pb::IndexRecord& index, uint64_t version) {
   const pb::TagRecord& tag = GetTag(index, version);
   const uint64_t served_build = GetServedBuildVersion(index, tag);
   if (served_build == 0 || served_build == GetSummary(index, version).build_version()) return false;
+  const bool has_same_rows = GetInputVersion(index.versions().at(version)) ==
+                             GetInputVersion(index.versions().at(tag.current_version()));
   const bool can_roll_back = tag.previous_version() != 0 && !tag.is_rolled_back();
-  return !can_roll_back || !ServesRebuiltLists(index, version) || tag.previous_version() == version;
+  return !can_roll_back || !has_same_rows || tag.previous_version() == version;
 }
 
 void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
