@@ -11,6 +11,9 @@ namespace {
 constexpr std::chrono::milliseconds kMaintenanceInterval(100);
 // The limit of one delta under any budget. It leaves room for the calls in flight.
 constexpr uint64_t kMaxDeltaBytes = RecordArena::kMaxBytes * 3 / 4;
+// An index may use this many times the free part of the budget. The largest indexes are thus
+// refused first, and always leave room for smaller ones.
+constexpr uint64_t kMaxRatioToFreeMemory = 8;
 
 }  // namespace
 
@@ -75,9 +78,7 @@ void DeltaLoader::UpdateEntry(const DeltaAssignment& assignment, Entry& entry) {
   if (entry.pending == nullptr) {
     const auto count_memory = [this](int64_t change) {
       const uint64_t previous_bytes = memory_bytes_.fetch_add(change);
-      if (previous_bytes < memory_limit_bytes_ && previous_bytes + change >= memory_limit_bytes_) {
-        EnforceBudget();
-      }
+      if (change > 0 && ExceedsShare(previous_bytes + change)) EnforceBudget();
     };
     entry.pending = std::make_shared<DeltaFollower>(
         *log_, assignment, DeltaFollower::Callbacks{count_memory, on_change_});
@@ -110,15 +111,23 @@ void DeltaLoader::ReleaseMemory() {
   }
 }
 
+bool DeltaLoader::ExceedsShare(uint64_t index_bytes) const {
+  return memory_bytes_ + index_bytes / kMaxRatioToFreeMemory >= memory_limit_bytes_;
+}
+
 void DeltaLoader::EnforceBudget() {
   const std::lock_guard lock(mutex_);
   const auto get_bytes = [](const std::shared_ptr<DeltaFollower>& follower) {
     return follower != nullptr ? follower->GetMemoryBytes() : 0;
   };
-  const bool is_full = memory_bytes_ >= memory_limit_bytes_;
+  std::map<std::string, uint64_t> index_bytes;
   std::set<std::string> indexes;
   for (auto& [key, entry] : entries_) {
-    if (is_full || get_bytes(entry.active) >= kMaxDeltaBytes) indexes.insert(std::get<0>(key));
+    const std::string& index = std::get<0>(key);
+    index_bytes[index] += get_bytes(entry.active) + get_bytes(entry.pending);
+    if (ExceedsShare(index_bytes[index]) || get_bytes(entry.active) >= kMaxDeltaBytes) {
+      indexes.insert(index);
+    }
     if (!entry.is_serving && entry.active == nullptr &&
         get_bytes(entry.pending) > std::min(memory_limit_bytes_, kMaxDeltaBytes)) {
       entry.is_too_large = true;
@@ -131,10 +140,12 @@ void DeltaLoader::EnforceBudget() {
   }
   for (const std::string& index : indexes) {
     if (refused_indexes_.contains(index)) continue;
+    const bool is_full = ExceedsShare(index_bytes[index]);
     log_->SetWriteRefusal(
-        index, absl::StrFormat("the writes that await compaction have reached %s of %d MiB",
-                               is_full ? "the node.write_memory_mb" : "a version's limit",
-                               (is_full ? memory_limit_bytes_ : kMaxDeltaBytes) >> 20));
+        index, absl::StrFormat(
+                   "the writes that await compaction have reached %s of %d MiB",
+                   is_full ? "the index's share of the node.write_memory_mb" : "a version's limit",
+                   (is_full ? memory_limit_bytes_ : kMaxDeltaBytes) >> 20));
   }
   refused_indexes_ = std::move(indexes);
 }

@@ -58,6 +58,7 @@ class DeltaLoader {
   void UpdateEntry(const DeltaAssignment& assignment, Entry& entry);
   void RetireFollower(std::shared_ptr<DeltaFollower>& follower);
   void ReleaseMemory();
+  bool ExceedsShare(uint64_t index_bytes) const;
   void EnforceBudget();
 
   LogFollower* const log_;

@@ -43,12 +43,13 @@ struct FakeLog final : LogFollower {
     subscriptions.push_back(subscription.get());
     return subscription;
   }
-  void SetWriteRefusal(const std::string& /*index*/, std::string reason) override {
-    refuses_writes = !reason.empty();
+  void SetWriteRefusal(const std::string& index, std::string reason) override {
+    (index == "items" ? refuses_writes : refuses_other_index) = !reason.empty();
   }
 
   std::vector<FakeSubscription*> subscriptions;
   std::atomic<bool> refuses_writes = false;
+  std::atomic<bool> refuses_other_index = false;
 };
 
 class DeltaLoaderTest : public testing::Test {
@@ -141,6 +142,21 @@ TEST_F(DeltaLoaderTest, RefusesWritesFromTheBudgetUntilTheVersionIsUnloaded) {
   loader_.AssignDeltas({});
   ASSERT_TRUE(WaitUntil([&] { return !log_.refuses_writes; }));
   EXPECT_EQ(loader_.GetMemoryBytes(), 0U);
+}
+
+TEST_F(DeltaLoaderTest, RefusesALargeIndexWhileASmallOneStillHasRoom) {
+  AssignShards({0});
+  log_.subscriptions.at(0)->DeleteIds(/*revision=*/8, /*id_count=*/100'000);
+  FakeLog log;
+  pb::VersionManifest other_manifest = manifest_;
+  other_manifest.set_index("ads");
+  DeltaLoader loader(&log, loader_.GetMemoryBytes() * 11 / 10, [] {});
+  loader.AssignDeltas(std::array{DeltaAssignment{.manifest = &manifest_, .codec = &codec_},
+                                 DeltaAssignment{.manifest = &other_manifest, .codec = &codec_}});
+  log.subscriptions.at(0)->DeleteIds(/*revision=*/8, /*id_count=*/100'000);
+  log.subscriptions.at(1)->DeleteIds(/*revision=*/8, /*id_count=*/1000);
+  EXPECT_TRUE(log.refuses_writes);
+  EXPECT_FALSE(log.refuses_other_index);
 }
 
 TEST_F(DeltaLoaderTest, FailsANewVersionWhoseWritesExceedTheBudget) {
