@@ -34,8 +34,6 @@ constexpr double kMinReservedReplicaCount = 3;
 // The share of a version's drive space that is spare. Precise lists enlarge its required replicas,
 // which no later publication can reclaim.
 constexpr double kSpareDriveShare = 0.5;
-// Fewer cost a query more lists than the shards' overlap saves; see journal/shard-scheme.md.
-constexpr double kMinListCopies = 4;
 // With this many, a query reads no more lists than it would in shards.
 constexpr double kMinUnshardedListCopies = 6;
 
@@ -137,6 +135,16 @@ double ComputeCopyBytes(const pb::BuildSpec& spec, uint64_t vector_count, const 
   return std::max(budget_bytes, kSpareDriveShare * GetDriveBytes(spec) / index_copy_count);
 }
 
+// A precise tier cannot be coarser. If the preferred replicas do not fit the flash budget with it,
+// the shards have only `replica_count`, as those of raw lists do.
+double ComputeCopiesOfFewestReplicas(const pb::BuildSpec& spec, uint64_t vector_count,
+                                     const pb::Codec& codec, const pb::ListSpace& space) {
+  const double copy_bytes =
+      ComputeCopyBytes(spec, vector_count, codec, SpaceLimit::kFlashBudget,
+                       std::min<double>(spec.replica_count(), CountUsefulIndexCopies(spec)));
+  return ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space, copy_bytes);
+}
+
 // ComputeMaxListCopies without precise lists and without its lower limit.
 double ComputeCopiesWithinFlashBudget(const pb::BuildSpec& spec, uint64_t vector_count,
                                       const pb::Codec& codec, const pb::ListSpace& space) {
@@ -183,6 +191,11 @@ void AddFlashBudgetWarning(const pb::BuildSpec& spec, const pb::VersionManifest&
                               SpaceLimit::kFlashBudget)) {
     return;
   }
+  if (lists.codec().has_precise_tier() && lists.codec().attributes().empty() &&
+      ComputeCopiesOfFewestReplicas(spec, lists.vector_count(), lists.codec(), pb::ListSpace()) >=
+          std::max(1U, spec.copies())) {
+    return;
+  }
   warnings.push_back(absl::StrFormat(
       "the precise lists take %.0f bytes per vector in each replica, and use spare drive space "
       "beyond the flash budget of %.0f for all replicas; --no-precise-lists omits them",
@@ -220,12 +233,12 @@ absl::StatusOr<Matrix> ReadLoggedQueries(const TaskContext& context) {
 }  // namespace
 
 bool HasSpaceForPreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
-                             const pb::Codec& codec, SpaceLimit limit) {
+                             const pb::Codec& codec, SpaceLimit limit, double default_copies) {
   const double copy_bytes =
       ComputeCopyBytes(spec, vector_count, codec, limit, CountRequiredIndexCopies(spec));
   return MakePreciseListProto(codec).list_capacity() > 0 &&
          ComputeCopiesBesidePreciseLists(spec, vector_count, codec, pb::ListSpace(), copy_bytes) >=
-             (spec.copies() > 0 ? spec.copies() : kMinListCopies);
+             (spec.copies() > 0 ? spec.copies() : default_copies);
 }
 
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
@@ -235,6 +248,9 @@ double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
   if (codec.has_precise_list_encoding()) {
     const bool fits_budget =
         HasSpaceForPreciseLists(spec, vector_count, codec, SpaceLimit::kFlashBudget);
+    if (!fits_budget && codec.has_precise_tier() && codec.attributes().empty()) {
+      return std::max(1.0, ComputeCopiesOfFewestReplicas(spec, vector_count, codec, space));
+    }
     const double copy_bytes =
         ComputeCopyBytes(spec, vector_count, codec,
                          fits_budget ? SpaceLimit::kFlashBudget : SpaceLimit::kSpareDrives,

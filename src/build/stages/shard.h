@@ -14,14 +14,19 @@ enum class SpaceLimit {
   kSpareDrives,  // Half of the drive space of a version, or kFlashBudget if that is more.
 };
 
-// Whether the required replicas of a version stay within `limit` with the precise lists of `codec`
-// and the fewest copies in the other lists.
+// Fewer cost a query more lists than the shards' overlap saves; see journal/shard-scheme.md.
+inline constexpr double kMinListCopies = 4;
+
+// Whether the required replicas of a version stay within `limit` with the precise lists of `codec`,
+// if the other lists have the copies of `spec`, or else `default_copies`.
 bool HasSpaceForPreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
-                             const pb::Codec& codec, SpaceLimit limit);
+                             const pb::Codec& codec, SpaceLimit limit,
+                             double default_copies = kMinListCopies);
 
 // The most ClusteringOptions::copies with which every node has room for all hot lists and its share
-// of the cold ones, or for all lists if that costs little, and for the precise lists. At least 4,
-// and infinite if nothing limits it. Without hot entries in `space`, only precise lists do.
+// of the cold ones, or for all lists if that costs little, and for the precise lists. At least 4
+// unless a precise tier leaves less, and infinite if nothing limits it. Without hot entries in
+// `space`, only precise lists do.
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space);
 

@@ -79,14 +79,18 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& 
     const MatrixView rows = ViewFloatMatrix(all);
     queries.AppendRows(rows.SliceRows(0, rows.row_count() / 3));
   }
-  return ChooseCodec(
-      sample, queries, options,
-      {.min_k = spec.promise().min_k(),
-       .max_k = spec.promise().max_k(),
-       .max_excluded_count = GetMaxExcludedCount(spec.promise(), context.layout().vector_count()),
-       .recall_target = spec.promise().target(),
-       .recall_quantile = spec.promise().quantile(),
-       .precision_step = context.input().round()});
+  CodecRequirements requirements{
+      .min_k = spec.promise().min_k(),
+      .max_k = spec.promise().max_k(),
+      .max_excluded_count = GetMaxExcludedCount(spec.promise(), context.layout().vector_count()),
+      .recall_target = spec.promise().target(),
+      .recall_quantile = spec.promise().quantile(),
+      .precision_step = context.input().round()};
+  if (NeedsPreciseTier(spec)) {
+    requirements.min_k = GetMinSizedK(requirements.min_k, requirements.max_k);
+    requirements.max_excluded_count = std::min(requirements.max_excluded_count, requirements.min_k);
+  }
+  return ChooseCodec(sample, queries, options, requirements);
 }
 
 // Fails if the nodes would refuse most queries: the real ones, or else the rows of `sample`.
