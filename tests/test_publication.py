@@ -184,7 +184,7 @@ def test_version_with_a_corrupt_object_is_refused(index):
 def test_too_little_drive_space_is_refused_and_serving_continues(cluster, start_cluster, tmp_path):
     dataset = generate_dataset(tmp_path, 25_000, dimension=16)
     index = ServedIndex(cluster, dataset, "size_probe")
-    # The small drives below have no space for precise lists.
+    # With precise lists, a version would shrink to fit the small drives below.
     index.build_version(shard_overlap=1, omit_precise_lists=True)
     list_bytes = sum(shard.list_bytes for shard in index.get_served_shards())
     # Each of the two nodes has room for two versions, but not for three.
@@ -193,12 +193,12 @@ def test_too_little_drive_space_is_refused_and_serving_continues(cluster, start_
     settings = {"node.unload_grace_period_s": 1}
     cluster = start_cluster(drives_per_node=1, drive_size_mb=drive_size_mb, settings=settings)
     index = ServedIndex(cluster, dataset)
-    index.build_version()
-    index.build_version()
+    index.build_version(omit_precise_lists=True)
+    index.build_version(omit_precise_lists=True)
 
     with QueryLoad(index) as load:
         with pytest.raises(flashvec.ResourceExhaustedError, match="too little drive space"):
-            index.build_version()
+            index.build_version(omit_precise_lists=True)
         load.wait_for_answers(2)
         # Version 3 then needs the extents of version 1, once its grace period has passed.
         index.admin.publish(index.name, 3, discard_rollback_version=True)
