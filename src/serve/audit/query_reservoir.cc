@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <iterator>
+#include <functional>
 #include <limits>
 #include <numbers>
 #include <ranges>
@@ -33,38 +33,54 @@ double QueryReservoir::GetLogWeight(TimePoint time) const {
 
 void QueryReservoir::AddQuery(std::span<const float> query, double request_count, TimePoint now,
                               Random& random) {
-  if (!entries_.empty() && entries_.begin()->second.values.size() != query.size()) Clear();
+  if (dimension_ != query.size()) Clear();
+  dimension_ = query.size();
   const double log_weight = std::log(request_count) + GetLogWeight(now);
   const double priority = log_weight - std::log(-std::log(random.NextUniform()));
   const uint64_t hash =
       HashBytes({reinterpret_cast<const char*>(query.data()), query.size_bytes()});
   if (const auto known = entry_by_hash_.find(hash); known != entry_by_hash_.end()) {
-    auto node = entries_.extract(known->second);
-    node.key() = std::max(node.key(), priority);
-    node.mapped().log_weight = AddLogarithms(node.mapped().log_weight, log_weight);
-    known->second = entries_.insert(std::move(node));
+    Entry& entry = known->second;
+    entry.priority = std::max(entry.priority, priority);
+    entry.log_weight = AddLogarithms(entry.log_weight, log_weight);
     return;
   }
-  if (entries_.size() > GetCapacity(max_query_count_, query.size())) {
-    const auto lowest = std::prev(entries_.end());
-    if (priority <= lowest->first) return;
-    entry_by_hash_.erase(lowest->second.hash);
-    entries_.erase(lowest);
+  std::vector<float> values;
+  if (heap_.size() > GetCapacity(max_query_count_, dimension_)) {
+    if (priority <= heap_.front().first || priority <= FindLowestPriority()) return;
+    values = std::move(entry_by_hash_.extract(heap_.front().second).mapped().values);
+    std::ranges::pop_heap(heap_, std::greater());
+    heap_.pop_back();
   }
-  entry_by_hash_[hash] =
-      entries_.emplace(priority, Entry{hash, log_weight, {query.begin(), query.end()}});
+  values.assign(query.begin(), query.end());
+  entry_by_hash_.emplace(hash, Entry{priority, log_weight, std::move(values)});
+  heap_.emplace_back(priority, hash);
+  std::ranges::push_heap(heap_, std::greater());
+}
+
+double QueryReservoir::FindLowestPriority() {
+  while (true) {
+    const double priority = entry_by_hash_.at(heap_.front().second).priority;
+    if (priority == heap_.front().first) return priority;
+    std::ranges::pop_heap(heap_, std::greater());
+    heap_.back().first = priority;
+    std::ranges::push_heap(heap_, std::greater());
+  }
 }
 
 pb::LiveQueries QueryReservoir::GetQueries(size_t max_query_count, TimePoint now) const {
   pb::LiveQueries queries;
-  if (entries_.empty()) return queries;
-  queries.set_dimension(entries_.begin()->second.values.size());
-  const size_t count = std::min(
-      {entries_.size(), max_query_count, GetCapacity(max_query_count_, queries.dimension())});
-  const auto end = std::next(entries_.begin(), static_cast<ptrdiff_t>(count));
+  if (heap_.empty()) return queries;
+  queries.set_dimension(dimension_);
+  std::vector<Rank> ranks = heap_;
+  for (auto& [priority, hash] : ranks) priority = entry_by_hash_.at(hash).priority;
+  std::ranges::sort(ranks, std::greater());
+  const size_t count =
+      std::min({ranks.size(), max_query_count, GetCapacity(max_query_count_, dimension_)});
   const double threshold =
-      end == entries_.end() ? -std::numeric_limits<double>::infinity() : end->first;
-  for (const auto& [priority, entry] : std::ranges::subrange(entries_.begin(), end)) {
+      count == ranks.size() ? -std::numeric_limits<double>::infinity() : ranks[count].first;
+  for (const auto& [priority, hash] : ranks | std::views::take(count)) {
+    const Entry& entry = entry_by_hash_.at(hash);
     const double inclusion_probability = -std::expm1(-std::exp(entry.log_weight - threshold));
     const auto weight =
         static_cast<float>(std::exp(entry.log_weight - GetLogWeight(now)) / inclusion_probability);

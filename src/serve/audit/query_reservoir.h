@@ -2,9 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
-#include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -38,21 +37,27 @@ class QueryReservoir {
 
  private:
   struct Entry {
-    uint64_t hash;
+    double priority;
     // Of the requests since the query entered the sample.
     double log_weight;
     std::vector<float> values;
   };
-  using EntriesByPriority = std::multimap<double, Entry, std::greater<>>;
+  // A priority and the hash of a query.
+  using Rank = std::pair<double, uint64_t>;
 
   // Of one request at `time`.
   double GetLogWeight(TimePoint time) const;
+  // Returns the lowest priority, which is then first in `heap_`.
+  double FindLowestPriority();
 
   size_t max_query_count_;
   Duration half_life_;
-  // When full, the last entry is not part of the sample, and only marks its threshold.
-  EntriesByPriority entries_;
-  absl::flat_hash_map<uint64_t, EntriesByPriority::iterator> entry_by_hash_;
+  // When full, the lowest entry is not part of the sample, and only marks its threshold.
+  absl::flat_hash_map<uint64_t, Entry> entry_by_hash_;
+  // A min-heap with one element for each entry, whose priority may since have risen. A tree would
+  // miss the CPU cache at each level, for every request.
+  std::vector<Rank> heap_;
+  size_t dimension_ = 0;
 };
 
 }  // namespace flashvec
