@@ -6,6 +6,7 @@
 
 #include "index/kernels/dense_kernels.h"
 #include "index/kernels/kmeans.h"
+#include "index/routing/centroid_kernels.h"
 #include "util/portable_math.h"
 #include "util/sample_statistics.h"
 
@@ -84,18 +85,21 @@ double ComputeCenterDistanceRatio(const pb::QueryAnchors& anchors, Metric metric
                                   float anchor_distance) {
   if (!std::isnormal(anchor_distance)) return 1;
   query = CopyNormalizedQuery(metric, query);
-  thread_local std::vector<double> offset;
-  offset.assign(query.size(), 0);
-  const std::span<const float> values = anchors.values();
-  for (size_t anchor = 0; anchor < affinities.size(); ++anchor) {
-    const double affinity = affinities[anchor];
-    if (affinity < kMinCenterAffinity) continue;
-    for (size_t i = 0; i < query.size(); ++i) {
-      offset[i] += affinity * (values[i * affinities.size() + anchor] - query[i]);
-    }
+  thread_local std::vector<float> weights;
+  weights.resize(affinities.size());
+  double weight_sum = 0;
+  for (size_t i = 0; i < weights.size(); ++i) {
+    weights[i] = static_cast<float>(affinities[i] >= kMinCenterAffinity) * affinities[i];
+    weight_sum += weights[i];
   }
+  const std::span<const float> values = anchors.values();
   double center_distance = 0;
-  for (const double component : offset) center_distance += component * component;
+  for (size_t i = 0; i < query.size(); ++i) {
+    const double offset =
+        weight_sum * query[i] + ScorePair(PairFunction::kNegatedDotProduct, weights,
+                                          values.subspan(i * weights.size(), weights.size()));
+    center_distance += offset * offset;
+  }
   return center_distance / anchor_distance;
 }
 
