@@ -157,7 +157,7 @@ float Selector::EstimateThreshold(std::span<const float> scores, size_t count) {
   constexpr size_t kStride = 17;  // Coprime with the widths of padded blocks.
   const double expected_rank = static_cast<double>(count) / kStride;
   const auto rank = static_cast<size_t>(expected_rank + 2.5 * std::sqrt(expected_rank) + 1);
-  if (2 * rank * kStride >= scores.size()) return kInfinity;
+  if (4 * rank * kStride >= 3 * scores.size()) return kInfinity;
   sample_.resize((scores.size() + kStride - 1) / kStride);
   for (size_t i = 0; i < sample_.size(); ++i) sample_[i] = scores[i * kStride];
   hwy::VQSelect(sample_.data(), sample_.size(), rank, hwy::SortAscending());

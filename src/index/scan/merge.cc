@@ -122,14 +122,17 @@ void AppendEntries(const ShardResultView& entries, size_t begin, size_t end, siz
 
 void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result) {
   thread_local Selector selector;
-  const std::span<const uint32_t> order =
-      selector.SelectSmallest(entries.distances, entries.ids.size());
+  limit = std::min(limit, entries.ids.size());
+  std::span<const uint32_t> order = selector.SelectSmallest(entries.distances, limit + 1);
+  if (order.size() > limit &&
+      entries.distances[order[limit]] == entries.distances[order[limit - 1]]) {
+    order = selector.SelectSmallest(entries.distances, entries.ids.size());
+  }
   const std::span<const float> distances = selector.smallest_scores();
   const auto find_tie_end = [distances](size_t end) {
     while (end < distances.size() && distances[end] == distances[end - 1]) ++end;
     return end;
   };
-  limit = std::min(limit, order.size());
   // The ids decide which of the entries at the last distance are kept.
   result.ids.resize(find_tie_end(limit));
   std::ranges::transform(order.first(result.ids.size()), result.ids.begin(),
