@@ -5,12 +5,12 @@
 #include <numeric>
 #include <utility>
 
-#include <absl/base/prefetch.h>
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
 #include "index/routing/cell_geometry.h"
 #include "util/byte_io.h"
+#include "util/prefetch.h"
 #include "util/radix_sort.h"
 #include "util/status_macros.h"
 
@@ -86,7 +86,8 @@ void ScoreGroups(Metric metric, std::span<const float> query,
   state.spread_factors.clear();
   for (const auto& [first_list, group] : state.groups) {
     state.centroids.push_back(&group->centroids());
-    absl::PrefetchToLocalCache(group->primary_counts().data());
+    const std::span<const uint16_t> counts = group->primary_counts();
+    Prefetch(counts.data(), counts.size_bytes() + kCacheLineBytes - 1);
     if (penalty.strength == 0) continue;
     const float copy_share =
         std::max(0.0F, 1 - group->mean_primary_count() / penalty.list_capacity);

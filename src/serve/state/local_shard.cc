@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "util/prefetch.h"
 #include "util/process_memory.h"
 
 namespace flashvec {
@@ -10,6 +11,7 @@ namespace flashvec {
 void LocalPartition::AppendGroup(std::optional<GroupBlock> block) {
   if (group_blocks.empty()) UseHugePagesForThreadHeap();
   if (block) {
+    if (group_blocks.size() < 64) first_group_bits |= uint64_t{1} << group_blocks.size();
     const bool continues_run = !group_blocks.empty() && group_blocks.back().has_value();
     if (!continues_run) {
       runs.push_back({.first_list = block->first_list(), .first_block = CountLists()});
@@ -32,7 +34,11 @@ const GroupBlock* LocalShard::FindGroupBlock(GroupId id) const {
   const auto entry = partitions_.find(id.partition);
   if (entry == partitions_.end() || id.index >= entry->second->group_blocks.size()) return nullptr;
   const std::optional<GroupBlock>& block = entry->second->group_blocks[id.index];
-  return block ? &*block : nullptr;
+  Prefetch(&block, sizeof(block));
+  const bool is_held =
+      id.index < 64 ? (entry->second->first_group_bits >> id.index & 1) != 0 : block.has_value();
+  // NOLINTNEXTLINE(bugprone-unchecked-optional-access)
+  return is_held ? &*block : nullptr;
 }
 
 std::optional<DriveLocation> LocalShard::FindList(ListId id) const {

@@ -37,6 +37,8 @@ struct LocalPartition {
 
   // In group order.
   std::vector<std::optional<GroupBlock>> group_blocks;
+  // Bit i is set if the shard holds group i < 64, so that a lookup need not load its block.
+  uint64_t first_group_bits = 0;
   // Ascending. They have no gaps in `lists`, so the lists of a group are spread over the drives.
   std::vector<ListRun> runs;
   StripedExtent lists;
