@@ -10,6 +10,7 @@
 #include <absl/strings/str_format.h>
 
 #include "storage/drives/drive.h"
+#include "util/radix_sort.h"
 
 namespace flashvec {
 namespace {
@@ -91,7 +92,7 @@ absl::StatusOr<ReadScheduler::BatchId> ReadScheduler::Submit(ReadBatch request, 
     CHECK_LT(locations[i].drive, queues_.size());
     batch->blocks[i] = {uint64_t{locations[i].drive} << kOffsetBits | locations[i].offset, i};
   }
-  std::ranges::sort(batch->blocks, {}, &Block::address);
+  RadixSort(std::span(batch->blocks), &Block::address);
 
   if (options_.coalesce_reads) {
     for (const auto& leader : batches_ | std::views::reverse | std::views::take(kMaxLeaderCount)) {
@@ -161,6 +162,7 @@ std::shared_ptr<ReadScheduler::Batch> ReadScheduler::RemoveBatch(BatchId id) {
   batch->is_finished = true;
   pending_read_count_ -= batch->undelivered_count;
   if (batch->waiting_count > 0) DropWaitingBlocks(*batch);
+  if (batch->transfer_count > 0) retired_batches_.push_back(batch);
   return batch;
 }
 
@@ -213,6 +215,7 @@ std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
                     i + 1 < finished_transfers_.size() ? finished_transfers_[i + 1] : nullptr);
   }
   finished_transfers_.clear();
+  std::erase_if(retired_batches_, [](const auto& batch) { return batch->transfer_count == 0; });
   if (!FinishDeliveredBatches()) limit = IssueLimit::kRoundSize;
 
   if (batches_.empty() && free_transfers_.size() == transfer_storage_.size()) return std::nullopt;
@@ -297,7 +300,8 @@ ReadScheduler::IssueLimit ReadScheduler::IssueTransfer(const std::shared_ptr<Bat
   if (free_transfers_.empty()) free_transfers_.push_back(&transfer_storage_.emplace_back());
   Transfer& transfer = *free_transfers_.back();
   free_transfers_.pop_back();
-  transfer = {batch, blocks, {buffer, byte_count}, now, limiter.Reserve(now, byte_count), drive};
+  transfer = {batch.get(), blocks, {buffer, byte_count}, now, limiter.Reserve(now, byte_count),
+              drive};
   io_queue_->AddRead({drive, GetOffset(blocks.front().address)}, transfer.buffer, &transfer);
   queue.issued.push_back(&transfer);
   queue.issued_bytes += byte_count;
@@ -305,6 +309,7 @@ ReadScheduler::IssueLimit ReadScheduler::IssueTransfer(const std::shared_ptr<Bat
   ++in_flight_count_;
 
   batch->ready_time = std::max(batch->ready_time, transfer.ready_time);
+  ++batch->transfer_count;
   ++batch->cost.read_count;
   batch->cost.byte_count += byte_count;
   AddWaitingBlocks(*batch, drive, -std::ssize(blocks));
@@ -360,7 +365,7 @@ Duration ReadScheduler::CheckTransferAges(uint32_t drive, TimePoint now) {
 }
 
 void ReadScheduler::DeliverTransfer(Transfer& transfer, const Transfer* next) {
-  const std::shared_ptr<Batch> batch = std::move(transfer.batch);
+  Batch* batch = transfer.batch;
   const size_t block_bytes = batch->request.read_bytes;
   int64_t offset = 0;
   for (Block& block : transfer.blocks) {
@@ -382,6 +387,7 @@ void ReadScheduler::DeliverTransfer(Transfer& transfer, const Transfer* next) {
   }
   buffers_->Free(transfer.buffer.data(), transfer.buffer.size());
   free_transfers_.push_back(&transfer);
+  --batch->transfer_count;
 }
 
 void ReadScheduler::DeliverBlock(Batch& batch, Block& block,

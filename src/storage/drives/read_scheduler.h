@@ -74,6 +74,8 @@ class ReadScheduler {
     Duration service_time{0};
     size_t undelivered_count = 0;
     size_t waiting_count = 0;
+    // Issued and not yet delivered.
+    size_t transfer_count = 0;
     // The latest among the issued transfers.
     TimePoint ready_time;
     ReadCost cost;
@@ -91,7 +93,8 @@ class ReadScheduler {
   };
 
   struct Transfer {
-    std::shared_ptr<Batch> batch;
+    // Not a shared_ptr, whose atomic updates would wait for the pending stores of each scan.
+    Batch* batch = nullptr;
     std::span<Block> blocks;
     std::span<char> buffer;
     TimePoint issue_time;
@@ -165,6 +168,8 @@ class ReadScheduler {
   std::vector<DriveQueue> queues_;
   // The unfinished batches, in the order of their deadlines.
   std::vector<std::shared_ptr<Batch>> batches_;
+  // The finished batches that transfers still refer to.
+  std::vector<std::shared_ptr<Batch>> retired_batches_;
   absl::flat_hash_map<const Block*, std::vector<Follower>> followers_;
   // Where IssueTransfers continues its rotation.
   uint32_t next_drive_ = 0;
