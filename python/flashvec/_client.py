@@ -47,7 +47,8 @@ class Client(BaseClient):
     ) -> SearchResult:
         """Returns the `k` nearest ids, or raises a FlashvecError; there are no partial answers.
 
-        `query` has shape (dimension,) and any real dtype. SearchOptions describes `options`.
+        `query` has shape (dimension,) and any real dtype. With shape (vector_count, dimension), the
+        distance of a row is its smallest to up to 32 vectors. SearchOptions describes `options`.
         """
         start_time = time.monotonic()
         request = encode_search(index, query, k, options, start_time)

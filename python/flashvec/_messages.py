@@ -24,6 +24,7 @@ Priority = Literal["interactive", "batch"] | None
 
 _DEFAULT_TIMEOUT_SECONDS = 5.0
 _MAX_TIMEOUT_SECONDS = 3600.0
+_MAX_VECTOR_COUNT = 32
 _PRIORITIES = {
     None: search_pb2.PRIORITY_UNSPECIFIED,
     "interactive": search_pb2.PRIORITY_INTERACTIVE,
@@ -46,6 +47,11 @@ class SearchOptions(TypedDict, total=False):
     filter: Filter | None
     # The names of the attributes that `SearchResult.attributes` has.
     return_attributes: str | Iterable[str] | None
+    # The answer has only rows that are among this many nearest of one of the query's vectors.
+    k_per_vector: int | None
+    # The answer has at most `max_per_group` rows with one value of this attribute, except null.
+    group_by: str | None
+    max_per_group: int | None
     # The answer's epoch is at least this, and at least that of every earlier answer of the client.
     min_epoch: int
     # By default "interactive" for a timeout of up to 0.25 s, and "batch" above.
@@ -82,14 +88,25 @@ RawSearchResponse = derive_raw_message_type(search_pb2.SearchResponse)
 
 
 def convert_queries(values: npt.ArrayLike, *, axis_count: int) -> Vectors:
-    """Returns little-endian float32 for one query (one axis) or a batch (two axes)."""
+    """Returns little-endian float32 for one query (one axis) or a batch (two axes).
+
+    With one further axis, each query has several vectors.
+    """
     name = "query" if axis_count == 1 else "queries"
     array = np.asarray(values)
     if array.dtype.kind not in "fiu":
         raise InvalidArgumentError(f"{name} has dtype {array.dtype}; expected real numbers")
-    if array.ndim != axis_count:
-        expected_shape = "(dimension,)" if axis_count == 1 else "(query_count, dimension)"
-        raise InvalidArgumentError(f"{name} has shape {array.shape}; expected {expected_shape}")
+    has_vector_axis = array.ndim == axis_count + 1 and 0 < array.shape[-2] <= _MAX_VECTOR_COUNT
+    if array.ndim != axis_count and not has_vector_axis:
+        expected_shape = (
+            "(dimension,) or (vector_count, dimension)"
+            if axis_count == 1
+            else "(query_count, dimension) or (query_count, vector_count, dimension)"
+        )
+        raise InvalidArgumentError(
+            f"{name} has shape {array.shape}; expected {expected_shape}, with a vector_count "
+            f"from 1 to {_MAX_VECTOR_COUNT}"
+        )
     with np.errstate(over="ignore"):
         converted: Vectors = array.astype("<f4", copy=False)
     if not np.isfinite(converted).all():
@@ -158,6 +175,9 @@ def create_request_encoder(
     exclude_ids: Ids | None = None,
     filter: Filter | None = None,
     return_attributes: str | Iterable[str] | None = None,
+    k_per_vector: int | None = None,
+    group_by: str | None = None,
+    max_per_group: int | None = None,
     min_epoch: int = 0,
     priority: Priority = None,
     min_revision: int = 0,
@@ -167,8 +187,13 @@ def create_request_encoder(
 
     Its optional second argument is the `time.monotonic()` from which `timeout` counts.
     """
-    if not 0 < k < 2**32:
-        raise InvalidArgumentError(f"k is {k}; expected a positive 32-bit integer")
+    for name, count in {
+        "k": k,
+        "k_per_vector": k_per_vector,
+        "max_per_group": max_per_group,
+    }.items():
+        if count is not None and not 0 < count < 2**32:
+            raise InvalidArgumentError(f"{name} is {count}; expected a positive 32-bit integer")
     check_timeout(timeout)
     if priority not in _PRIORITIES:
         raise InvalidArgumentError(f"priority is {priority!r}; expected interactive or batch")
@@ -181,6 +206,9 @@ def create_request_encoder(
         return_attributes=[return_attributes]
         if isinstance(return_attributes, str)
         else return_attributes,
+        k_per_vector=k_per_vector,
+        group_by=group_by,
+        max_per_group=max_per_group,
         min_epoch=min_epoch,
         priority=_PRIORITIES[priority],
         min_revision=min_revision,
@@ -192,6 +220,7 @@ def create_request_encoder(
     def encode_request(query: Vectors, start_time: float | None = None) -> bytes:
         request.timeout_us = compute_remaining_us(timeout, start_time or time.monotonic())
         request.query = query.tobytes()
+        request.vector_count = len(query) if query.ndim == 2 else 0
         message = bytes(request.SerializeToString())
         # ByteSize serializes the filter again.
         if len(message) > MAX_FILTER_BYTES and request.filter.ByteSize() > MAX_FILTER_BYTES:

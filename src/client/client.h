@@ -138,6 +138,14 @@ struct SearchQuery {
   bool allow_below_target = false;
   // The names of the attributes whose values the answer has.
   std::span<const std::string> return_attributes;
+  // `vector` holds this many vectors, up to 32, one after another. A row's distance is its
+  // smallest.
+  uint32_t vector_count = 1;
+  // Not 0: the answer has only rows that are among this many nearest of one of the vectors.
+  uint32_t k_per_vector = 0;
+  // The answer has at most `max_per_group` rows with one value of this attribute, except null.
+  std::string_view group_by;
+  uint32_t max_per_group = 0;
 };
 
 // A complete answer or an error, never part of an answer.

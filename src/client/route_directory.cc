@@ -8,6 +8,7 @@
 
 #include "flashvec/internal/peer.pb.h"
 #include "rpc/native/rpc_channel.h"
+#include "rpc/query_vectors.h"
 #include "util/hash.h"
 
 namespace flashvec {
@@ -61,7 +62,7 @@ Route RouteDirectory::RouteRequest(v1::SearchRequest& request) {
   const auto& shards = routes->placement.shards();
   if (routes->table == nullptr && shards.size() != 1) return route;
   const QueryLocation location = routes->table != nullptr
-                                     ? LocateQuery(*routes->table, request.query())
+                                     ? LocateQuery(*routes->table, GetQueryVector(request, 0))
                                      : QueryLocation{.homes = {0}};
   for (const uint32_t home : location.homes) {
     if (std::cmp_greater_equal(home, shards.size())) continue;

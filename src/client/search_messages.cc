@@ -33,7 +33,12 @@ v1::SearchRequest CreateSearchRequest(const SearchQuery& query) {
   v1::SearchRequest request;
   request.set_index(query.index);
   request.mutable_query()->Add(query.vector.begin(), query.vector.end());
+  // Release 0.4.0 refuses the field.
+  if (query.vector_count > 1) request.set_vector_count(query.vector_count);
   request.set_k(query.k);
+  request.set_k_per_vector(query.k_per_vector);
+  request.set_group_by(query.group_by);
+  request.set_max_per_group(query.max_per_group);
   request.set_priority(static_cast<v1::Priority>(query.priority));
   request.set_model_tag(query.model_tag);
   request.set_version(query.version);

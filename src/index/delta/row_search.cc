@@ -215,7 +215,7 @@ void RowSearch::ScoreCandidates() {
     if (query_.is_eligible && !query_.is_eligible(row)) continue;
     const float distance = distance_scale_ * ScorePair(function_, query_.vector, row.GetVector());
     if (distance > bound_) continue;
-    results_.push_back({{distance, row.id}, candidates_[order[i]].cell_rank});
+    results_.push_back({{distance, row.id}, candidates_[order[i]].cell_rank, &row});
     if (results_.size() >= trim_size_) TrimResults();
   }
   candidates_.clear();
@@ -258,8 +258,15 @@ bool RowSearch::HasConverged() const {
 }
 
 void RowSearch::AppendResults(std::vector<Neighbor>& neighbors) const {
+  VisitResults(
+      [&](float distance, const WrittenRow& row) { neighbors.push_back({distance, row.id}); });
+}
+
+void RowSearch::VisitResults(absl::FunctionRef<void(float, const WrittenRow&)> visit) const {
   for (const Result& result : results_) {
-    if (result.neighbor.distance <= query_.max_distance) neighbors.push_back(result.neighbor);
+    if (result.neighbor.distance <= query_.max_distance) {
+      visit(result.neighbor.distance, *result.row);
+    }
   }
 }
 

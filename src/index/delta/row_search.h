@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "index/delta/row_index.h"
 #include "index/routing/centroid_kernels.h"
 #include "index/types.h"
@@ -43,6 +45,8 @@ class RowSearch {
 
   // Appends the results, with exact distances and in no particular order.
   void AppendResults(std::vector<Neighbor>& neighbors) const;
+  // Passes the same results with their rows.
+  void VisitResults(absl::FunctionRef<void(float distance, const WrittenRow&)> visit) const;
 
   size_t scanned_cell_count() const { return scanned_cell_count_; }
 
@@ -50,6 +54,7 @@ class RowSearch {
   struct Result {
     Neighbor neighbor;
     uint32_t cell_rank = 0;
+    const WrittenRow* row = nullptr;
   };
   struct Candidate {
     uint32_t cell_rank = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "index/query/request_plan.h"
+#include "index/query/shared_lists.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -15,13 +17,13 @@ constexpr size_t kListsPerFetch = 2048;
 
 absl::StatusOr<LocalAnswer> LocalSearcher::Search(const ProbeModel& model, const QuerySpec& query) {
   StartPlan(model, query);
-  return RunPlan(query.vector);
+  return RunPlan();
 }
 
 absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(
     const ProbeModel& fixed_model, std::span<const float> query) {
   StartPlan(fixed_model, {.vector = query, .k = 1});
-  for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query, *task));
+  for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(*task));
   plan_.Advance();
   const std::span<const ScoredList> candidates = plan_.planner().ranking().candidates();
   return std::vector(candidates.begin(), candidates.end());
@@ -31,7 +33,7 @@ absl::StatusOr<const FilteredRanking*> LocalSearcher::RankFilteredLists(const Pr
                                                                         const QuerySpec& query) {
   for (StartPlan(model, query); plan_.step() == QueryPlan::Step::kScoreGroups; plan_.Advance()) {
     if (plan_.planner().ExceedsRankingLimit()) return nullptr;
-    for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query.vector, *task));
+    for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(*task));
   }
   return &plan_.planner().filtered_ranking();
 }
@@ -40,10 +42,26 @@ absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
                                                        std::span<const ScoredList> lists) {
   if (lists.empty()) return absl::FailedPreconditionError("lists is empty");
   plan_.StartWithLists(routing_, query, lists);
-  return RunPlan(query.vector);
+  return RunPlan();
+}
+
+absl::StatusOr<size_t> LocalSearcher::RunRequest(const ProbeModel& model, RequestSpec request,
+                                                 RequestPlan& plan) {
+  const RoutingData routing = PrepareQuery(model, request.query);
+  size_t list_count = 0;
+  for (plan.Start(routing, std::move(request)); plan.step() != QueryPlan::Step::kDone;
+       plan.Advance()) {
+    RETURN_IF_ERROR(RunTasks(plan.step(), plan.tasks()));
+    list_count += SharedLists(plan.tasks()).ids().size();
+  }
+  return list_count;
 }
 
 void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
+  plan_.Start(PrepareQuery(model, query), query);
+}
+
+RoutingData LocalSearcher::PrepareQuery(const ProbeModel& model, const QuerySpec& query) {
   RoutingData routing = routing_;
   routing.probe_model = &model;
   redundancy_penalty_ = model.proto().redundancy_penalty();
@@ -51,19 +69,13 @@ void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
   if (query.filter != nullptr) {
     for (ResumableScan& scan : scans_) scan.limit = 0;
   }
-  plan_.Start(routing, query);
+  return routing;
 }
 
-absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query) {
+absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan() {
   for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
     if (plan_.planner().ExceedsRankingLimit()) return LocalAnswer{.is_refused = true};
-    scans_.resize(std::max(scans_.size(), plan_.tasks().size()));
-    for (size_t i = 0; i < plan_.tasks().size(); ++i) {
-      ShardTask& task = *plan_.tasks()[i];
-      RETURN_IF_ERROR(plan_.step() == QueryPlan::Step::kScoreGroups
-                          ? RunScoreTask(query, task)
-                          : RunScanTask(query, scans_[i], task));
-    }
+    RETURN_IF_ERROR(RunTasks(plan_.step(), plan_.tasks()));
   }
   return LocalAnswer{.ids = plan_.answer().ids,
                      .distances = plan_.answer().distances,
@@ -72,26 +84,36 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
                      .excluded_count = plan_.answer().excluded_count};
 }
 
-absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {
-  ASSIGN_OR_RETURN(const auto blocks, source_.GetGroupBlocks(task.groups));
-  task.ScoreBlocks(codec_, redundancy_penalty_, query, blocks);
+absl::Status LocalSearcher::RunTasks(QueryPlan::Step step, std::span<ShardTask* const> tasks) {
+  scans_.resize(std::max(scans_.size(), tasks.size()));
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    RETURN_IF_ERROR(step == QueryPlan::Step::kScoreGroups ? RunScoreTask(*tasks[i])
+                                                          : RunScanTask(scans_[i], *tasks[i]));
+  }
   return absl::OkStatus();
 }
 
-absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableScan& scan,
-                                        ShardTask& task) {
+absl::Status LocalSearcher::RunScoreTask(ShardTask& task) {
+  ASSIGN_OR_RETURN(const auto blocks, source_.GetGroupBlocks(task.groups));
+  task.ScoreBlocks(codec_, redundancy_penalty_, task.vector, blocks);
+  return absl::OkStatus();
+}
+
+absl::Status LocalSearcher::RunScanTask(ResumableScan& scan, ShardTask& task) {
   if (task.threshold) {
-    RETURN_IF_ERROR(RunScoreTask(query, task));
+    RETURN_IF_ERROR(RunScoreTask(task));
     task.SelectLists();
   }
-  if (scan.limit != task.limit || scan.filter != task.filter ||
-      scan.estimates_errors != task.estimates_errors || !std::ranges::equal(scan.query, query) ||
+  if (scan.limit != task.limit || !task.attribute_columns.empty() || scan.filter != task.filter ||
+      scan.estimates_errors != task.estimates_errors ||
+      !std::ranges::equal(scan.query, task.vector) ||
       std::ranges::mismatch(scan.lists, task.lists).in1 != scan.lists.end()) {
-    scan.scanner.Reset(codec_, query, task.limit, task.filter, task.estimates_errors);
+    scan.scanner.Reset(codec_, task);
     scan.estimates_errors = task.estimates_errors;
     scan.filter = task.filter;
-    scan.query.assign(query.begin(), query.end());
-    scan.limit = task.limit;
+    scan.query.assign(task.vector.begin(), task.vector.end());
+    // Only a scan without attributes is resumed.
+    scan.limit = task.attribute_columns.empty() ? task.limit : 0;
     scan.lists.clear();
   }
   for (size_t first = scan.lists.size(); first < task.lists.size(); first += kListsPerFetch) {
@@ -100,10 +122,7 @@ absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableS
     for (const std::string_view list : lists) scan.scanner.Scan(list);
   }
   scan.lists = task.lists;
-  scan.scanner.Finish(task.result);
-  if (task.NeedsStatistics()) {
-    scan.scanner.ComputeStatistics(task.lists, task.result, task.statistics);
-  }
+  scan.scanner.Finish(task, task);
   return absl::OkStatus();
 }
 

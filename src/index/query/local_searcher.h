@@ -13,9 +13,12 @@
 
 #include "index/encoding/codec.h"
 #include "index/query/query_plan.h"
-#include "index/scan/shard_scanner.h"
+#include "index/query/task_scanner.h"
 
 namespace flashvec {
+
+class RequestPlan;
+struct RequestSpec;
 
 // Supplies a version's data. Results are in the order of the request and must stay valid until the
 // next call of the same method.
@@ -69,11 +72,16 @@ class LocalSearcher {
   absl::StatusOr<LocalAnswer> SearchLists(const QuerySpec& query,
                                           std::span<const ScoredList> lists);
 
+  // Runs `plan` for `request`, which has no written rows. Returns the number of lists
+  // that a cluster would read.
+  absl::StatusOr<size_t> RunRequest(const ProbeModel& model, RequestSpec request,
+                                    RequestPlan& plan);
+
  private:
   // The lists that `scanner` has scanned for these arguments. A recall curve searches growing
   // prefixes of the same candidates, so its next search scans only the additional lists.
   struct ResumableScan {
-    ShardScanner scanner;
+    TaskScanner scanner;
     std::vector<float> query;
     size_t limit = 0;
     const CodeFilter* filter = nullptr;
@@ -81,10 +89,12 @@ class LocalSearcher {
     std::vector<ListId> lists;
   };
 
+  RoutingData PrepareQuery(const ProbeModel& model, const QuerySpec& query);
   void StartPlan(const ProbeModel& model, const QuerySpec& query);
-  absl::StatusOr<LocalAnswer> RunPlan(std::span<const float> query);
-  absl::Status RunScoreTask(std::span<const float> query, ShardTask& task);
-  absl::Status RunScanTask(std::span<const float> query, ResumableScan& scan, ShardTask& task);
+  absl::StatusOr<LocalAnswer> RunPlan();
+  absl::Status RunTasks(QueryPlan::Step step, std::span<ShardTask* const> tasks);
+  absl::Status RunScoreTask(ShardTask& task);
+  absl::Status RunScanTask(ResumableScan& scan, ShardTask& task);
 
   Codec codec_;
   RoutingData routing_;

@@ -9,6 +9,7 @@
 
 #include "index/query/displacement.h"
 #include "index/query/list_tier.h"
+#include "index/query/request_merge.h"
 
 namespace flashvec {
 namespace {
@@ -48,7 +49,7 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
       UsesFormat2Rules(model.proto()) ? DuplicateRule::kSmallest : DuplicateRule::kMean;
 
   const size_t k = state_.base_k;
-  const size_t excluded_count = eligibility_.exclude_ids().size();
+  const size_t excluded_count = eligibility_->exclude_ids().size();
   if (static_cast<double>(model.GetProbeK(k, excluded_count)) <=
       kMaxUnconfirmedProbeRatio * std::max<double>(k, routing.promise->min_k())) {
     state_.planned_removed_count = excluded_count;
@@ -75,16 +76,25 @@ void QueryPlan::StartWithLists(const RoutingData& routing, QuerySpec query,
 void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   routing_ = routing;
   query_ = std::move(query);
-  eligibility_.Reset(query_);
+  if (query_.shared_eligibility == nullptr) own_eligibility_.Reset(query_);
+  eligibility_ =
+      query_.shared_eligibility != nullptr ? query_.shared_eligibility : &own_eligibility_;
   scans_.Clear();
   written_task_ = {.max_distance = -kInfinity};
+  state_ = {};
+  AllowForRemovedRows();
+}
+
+void QueryPlan::AllowForRemovedRows() {
   const size_t k = query_.k;
-  state_ = {.base_k = k, .tolerated_removed_count = k / kResultsPerToleratedRemoval};
+  state_.base_k = k;
+  state_.tolerated_removed_count = k / kResultsPerToleratedRemoval;
   // Twice the expected denied results, plus slack for takedowns of similar items.
-  const size_t expected_count = k * query_.denied_count / std::max<size_t>(routing.vector_count, 1);
+  const size_t expected_count =
+      k * query_.denied_count / std::max<size_t>(routing_.vector_count, 1);
   const size_t denied_count = 2 * std::min(expected_count, k) + state_.tolerated_removed_count + 8;
   state_.spare_result_count =
-      eligibility_.exclude_ids().size() + (query_.own_id ? 1 : 0) +
+      eligibility_->exclude_ids().size() + (query_.own_id ? 1 : 0) +
       std::min(query_.denied_count + query_.writes.hidden_count, denied_count);
   if (query_.writes.hidden_count > 0) AllowForHiddenRows();
 }
@@ -129,10 +139,11 @@ void QueryPlan::ContinuePlan() {
                                                         MayHideDisplacement(planner_, query_));
   }
   const size_t probe_k = query_.fixed_probe_k.value_or(routing_.probe_model->GetProbeK(
-      state_.base_k, std::max(eligibility_.exclude_ids().size(), state_.planned_removed_count)));
-  state_.result_count =
-      std::min(kMaxScanResultCount, std::max(GetScanSampleSize() + state_.spare_result_count,
-                                             routing_.probe_model->GetMinResultCount(probe_k)));
+      state_.base_k, std::max(eligibility_->exclude_ids().size(), state_.planned_removed_count)));
+  state_.result_count = std::min(
+      kMaxScanResultCount,
+      std::max(std::max(GetScanSampleSize(), query_.candidate_count) + state_.spare_result_count,
+               routing_.probe_model->GetMinResultCount(probe_k)));
   StartScans(planner_.lists());
 }
 
@@ -161,6 +172,8 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
   step_ = step;
   pending_tasks_.clear();
   for (ShardTask& task : tasks) {
+    task.vector = query_.vector;
+    task.attribute_columns = query_.attribute_columns;
     task.filter = query_.filter;
     task.estimates_errors = state_.measures_scans;
     pending_tasks_.push_back(&task);
@@ -171,18 +184,59 @@ void QueryPlan::MergeScans(size_t k, MergedResult& merged) {
   bool has_own_id = false;
   const auto is_removed = [&](uint64_t id) {
     has_own_id |= id == query_.own_id;
-    return eligibility_.RemovesId(id);
+    return eligibility_->RemovesId(id);
   };
-  const bool removes_ids = query_.own_id || eligibility_.GetMaxRemovedCount() > 0;
+  const bool removes_ids = query_.own_id || eligibility_->GetMaxRemovedCount() > 0;
   scans_.MergeResults(k, removes_ids ? IdPredicate(is_removed) : std::nullopt, duplicate_rule_,
-                      written_task_.rows, merged);
+                      written_task_.results.rows, merged);
   if (has_own_id) --merged.excluded_count;
 }
 
 void QueryPlan::EvaluateScans() {
+  if (query_.candidate_count > 0) {
+    MergeScans(SIZE_MAX, candidates_);
+    return EnterStep(Step::kAwaitDepth, {});
+  }
   MergeScans(query_.k, answer_);
-  if (query_.writes.written_count > 0 && StartWrittenRowSearch()) return;
-  if (!answer_.unproven_shards.empty() &&
+  if (query_.writes.written_count == 0 || !StartWrittenRowSearch()) EvaluateAnswer();
+}
+
+bool QueryPlan::MayOmitCandidates(float max_distance) const {
+  return std::ranges::any_of(scans_.tasks(), [max_distance](const ShardTask& scan) {
+    return scan.result.is_truncated && std::ranges::max(scan.result.distances) < max_distance;
+  });
+}
+
+bool QueryPlan::ExtendWrittenRows(float max_distance) {
+  if (query_.writes.written_count == 0) return false;
+  const std::vector<Neighbor>& rows = written_task_.results.rows;
+  const bool is_truncated = !rows.empty() && rows.size() == written_task_.limit;
+  if (max_distance <= (is_truncated ? rows.back().distance : written_task_.max_distance)) {
+    return false;
+  }
+  written_task_ = {query_.vector, routing_.distance_origin, max_distance,
+                   std::max(query_.candidate_count, 2 * rows.size())};
+  EnterStep(Step::kSearchWrittenRows, {});
+  return true;
+}
+
+void QueryPlan::ResumeWithK(size_t k, size_t candidate_count) {
+  CHECK(step_ >= Step::kAwaitDepth && k >= query_.k && candidate_count > 0);
+  if (k == query_.k && step_ == Step::kDone) return;
+  query_.candidate_count = candidate_count;
+  if (std::exchange(query_.k, k) < k) {
+    const size_t spare_result_count = state_.spare_result_count;
+    AllowForRemovedRows();
+    state_.spare_result_count = std::max(state_.spare_result_count, spare_result_count);
+    state_.has_raised_k = true;
+    state_.miss_rates = {};
+  }
+  MergeScans(k, answer_);
+  EvaluateAnswer();
+}
+
+void QueryPlan::EvaluateAnswer() {
+  if (!answer_.unproven_shards.empty() && !state_.has_raised_k &&
       std::min(query_.k + answer_.excluded_count, kMaxScanResultCount) <= state_.result_count) {
     return RaiseUnprovenLimits();
   }
@@ -190,7 +244,13 @@ void QueryPlan::EvaluateScans() {
   if (state_.has_fixed_lists || !PlanNextBatch(demand)) return FinishAnswer();
   // A deferred shard would scan its earlier lists again.
   demand.may_defer_shards = scans_.tasks().empty();
-  planner_.Replan(demand);
+  if (std::exchange(state_.has_raised_k, false) && !demand.uses_precise_lists &&
+      !planner_.doubles_lists()) {
+    // The further lists of an outlier depend on its k.
+    planner_.Start(routing_, query_, demand);
+  } else {
+    planner_.Replan(demand);
+  }
   ContinuePlan();
 }
 
@@ -201,7 +261,7 @@ bool QueryPlan::StartWrittenRowSearch() {
                                          written_task_.max_distance == -kInfinity);
   const float max_distance = may_be_complete ? answer_.distances.back() : kInfinity;
   if (max_distance <= written_task_.max_distance) return false;
-  written_task_ = {routing_.distance_origin, max_distance};
+  written_task_ = {query_.vector, routing_.distance_origin, max_distance, query_.k};
   EnterStep(Step::kSearchWrittenRows, {});
   return true;
 }
@@ -275,7 +335,7 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
       (lacks_results || is_short ? kSpareResultFactor : 2) * sample.excluded_count;
   state_.spare_result_count =
       std::max(state_.spare_result_count,
-               std::min(spare_count, eligibility_.GetMaxRemovedCount()) + kFurtherResultCount);
+               std::min(spare_count, eligibility_->GetMaxRemovedCount()) + kFurtherResultCount);
   return true;
 }
 
@@ -284,15 +344,21 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
 bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
   const size_t expected_count = answer_.written_count + state_.base_k - query_.k;
   const size_t count = answer_.excluded_count - std::min(answer_.excluded_count, expected_count);
-  if (count <= state_.planned_removed_count + state_.tolerated_removed_count) return false;
-  // The more of the results are removed, the more removed ids the unread lists probably hold.
-  const size_t predicted_count = count +
-                                 count * count / GetSampleSize(*routing_.promise, query_.k) +
-                                 std::llround(std::sqrt(count));
-  state_.planned_removed_count =
-      std::min({predicted_count, std::max(2 * count, eligibility_.exclude_ids().size()),
-                eligibility_.GetMaxRemovedCount()});
-  if (state_.checks == Checks::kListsAndCodes && answer_.ids.size() == query_.k) return false;
+  if (count > state_.planned_removed_count + state_.tolerated_removed_count) {
+    // The more of the results are removed, the more removed ids the unread lists probably hold.
+    const size_t predicted_count = count +
+                                   count * count / GetSampleSize(*routing_.promise, query_.k) +
+                                   std::llround(std::sqrt(count));
+    state_.planned_removed_count =
+        std::min({predicted_count, std::max(2 * count, eligibility_->exclude_ids().size()),
+                  eligibility_->GetMaxRemovedCount()});
+  } else if (!state_.has_raised_k) {
+    return false;
+  }
+  if (state_.checks == Checks::kListsAndCodes && answer_.ids.size() == query_.k &&
+      !state_.has_raised_k) {
+    return false;
+  }
   if (demand.uses_precise_lists) {
     const size_t list_count = std::max(demand.min_list_count, CountPreciseLists());
     return std::exchange(demand.min_list_count, list_count) < list_count;
@@ -306,7 +372,7 @@ bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
 bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   const pb::RecallPromise& promise = *routing_.promise;
   const double allowed_rate = GetAllowedMissRate(promise);
-  MissEstimateInputs inputs = {promise, scans_.tasks(), sample, eligibility_.exclude_ids(),
+  MissEstimateInputs inputs = {promise, scans_.tasks(), sample, eligibility_->exclude_ids(),
                                query_.k};
   // See ListPlanner::RaiseOutlierDemand.
   const bool doubles_lists = planner_.doubles_lists();
@@ -400,19 +466,18 @@ void QueryPlan::SwitchToPreciseLists(ListDemand& demand) {
   written_task_ = {.max_distance = -kInfinity};
 }
 
+float QueryPlan::GetDistanceOffset() const {
+  if (routing_.distance_origin.empty()) return 0;
+  return ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
+}
+
 void QueryPlan::FinishAnswer() {
   EnterStep(Step::kDone, {});
   if (routing_.distance_origin.empty()) return;
-  const float offset = ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
+  const float offset = GetDistanceOffset();
   for (float& distance : answer_.distances) distance += offset;
   // Calibration takes a prefix of such an answer for the answer to a smaller k.
-  if (state_.has_fixed_lists) return;
-  // Rounding makes some distinct distances equal.
-  const std::span<const float> distances = answer_.distances;
-  for (size_t begin = 0, end = 0; begin < distances.size(); begin = end) {
-    for (++end; end < distances.size() && distances[end] == distances[begin];) ++end;
-    std::ranges::sort(std::span(answer_.ids).subspan(begin, end - begin));
-  }
+  if (!state_.has_fixed_lists) SortTiedIds(answer_.distances, answer_.ids);
 }
 
 }  // namespace flashvec

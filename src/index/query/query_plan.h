@@ -5,7 +5,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
+
+#include <absl/container/flat_hash_map.h>
 
 #include "index/query/calibration_coverage.h"
 #include "index/query/list_planner.h"
@@ -19,12 +22,21 @@ namespace flashvec {
 // the most excluded and denied ids.
 inline constexpr size_t kMaxScanResultCount = 1'115'000;
 
+struct WrittenRowResults {
+  std::vector<Neighbor> rows;
+  // By id, the tuples of QuerySpec::attribute_columns with all updates. May have further ids.
+  absl::flat_hash_map<uint64_t, std::string> tuples;
+};
+
 struct WrittenRowTask {
+  std::span<const float> vector;
   // Distances are those of the scans: to the rows minus this point, unless it is empty.
   std::span<const float> distance_origin;
   float max_distance = 0;
-  // The output: the nearest k eligible written rows up to `max_distance`, ascending and distinct.
-  std::vector<Neighbor> rows;
+  size_t limit = 0;
+  // The output: the nearest `limit` eligible written rows up to `max_distance`, ascending and
+  // distinct.
+  WrittenRowResults results;
 };
 
 // Usage:
@@ -49,8 +61,8 @@ struct WrittenRowTask {
 // between Start and its last step.
 class QueryPlan {
  public:
-  // kSearchWrittenRows has no tasks(), but the written_task().
-  enum class Step { kScoreGroups, kScanLists, kSearchWrittenRows, kDone };
+  // kSearchWrittenRows has no tasks(), but the written_task(). For kAwaitDepth, see below.
+  enum class Step { kScoreGroups, kScanLists, kSearchWrittenRows, kAwaitDepth, kDone };
 
   // Everything that `routing` and `query` point to must stay alive until the plan is done.
   void Start(const RoutingData& routing, QuerySpec query);
@@ -64,7 +76,24 @@ class QueryPlan {
   // The tasks of the current step. The pointers are valid until Advance.
   std::span<ShardTask* const> tasks() const { return pending_tasks_; }
   WrittenRowTask& written_task() { return written_task_; }
+  const WrittenRowTask& written_task() const { return written_task_; }
   void Advance();
+
+  // For a query with a `candidate_count`, at kAwaitDepth or kDone. Distances are those of the
+  // scans, which lack GetDistanceOffset().
+  //
+  // The eligible results of the scans so far, and of ExtendWrittenRows.
+  const MergedResult& candidates() const { return candidates_; }
+  // Whether the limit of a scan may have omitted a candidate before `max_distance`.
+  bool MayOmitCandidates(float max_distance) const;
+  // Enters kSearchWrittenRows and returns true, unless candidates() has those up to `max_distance`.
+  bool ExtendWrittenRows(float max_distance);
+  // Continues as a query for `k` >= k(), whose further scans yield `candidate_count` results.
+  void ResumeWithK(size_t k, size_t candidate_count);
+  float GetDistanceOffset() const;
+
+  std::span<const float> vector() const { return query_.vector; }
+  size_t k() const { return query_.k; }
 
   // That of the last Start.
   const ListPlanner& planner() const { return planner_; }
@@ -76,6 +105,7 @@ class QueryPlan {
 
   // The rest describes the finished steps. Once the plan is done, min(k, eligible rows) ids.
   const MergedResult& answer() const { return answer_; }
+  std::span<const ShardTask> scans() const { return scans_.tasks(); }
   // Whether no lists of the version rank the results well enough for the recall target.
   bool IsBelowTarget() const { return EstimateRecall() < routing_.promise->target(); }
   // Valid if IsBelowTarget().
@@ -98,6 +128,8 @@ class QueryPlan {
     // Whether the scans report all that EstimateMissRates needs.
     bool measures_scans = false;
     bool has_fixed_lists = false;
+    // Whether the lists were chosen for a smaller k.
+    bool has_raised_k = false;
     // Set if they exceed the promise, and no further batch would change that.
     MissRates miss_rates;
     size_t scanned_list_count = 0;
@@ -105,6 +137,8 @@ class QueryPlan {
   };
 
   void Reset(const RoutingData& routing, QuerySpec query);
+  // Sets the counts of `state_` that follow from k.
+  void AllowForRemovedRows();
   void AllowForHiddenRows();
   // Enters the planner's next step, or the scan of its lists.
   void ContinuePlan();
@@ -116,6 +150,7 @@ class QueryPlan {
 
   // Finishes the answer, or enters the step that it needs.
   void EvaluateScans();
+  void EvaluateAnswer();
   bool StartWrittenRowSearch();
   void RaiseUnprovenLimits();
   // These return whether the query needs another batch, and if so raise `demand`.
@@ -134,12 +169,14 @@ class QueryPlan {
 
   RoutingData routing_;
   QuerySpec query_;
-  Eligibility eligibility_;
+  Eligibility own_eligibility_;
+  const Eligibility* eligibility_ = nullptr;
   DuplicateRule duplicate_rule_ = DuplicateRule::kMean;
   State state_;
   ListPlanner planner_;
   ScanSet scans_;
   WrittenRowTask written_task_;
+  MergedResult candidates_;
   MergedResult answer_;
   Step step_ = Step::kDone;
   std::vector<ShardTask*> pending_tasks_;

@@ -120,7 +120,8 @@ class QueryPlanTest : public ::testing::Test {
   void SearchWrittenRows(size_t k) {
     WrittenRowTask& task = plan_.written_task();
     for (const Neighbor& row : written_rows_) {
-      if (row.distance <= task.max_distance && task.rows.size() < k) task.rows.push_back(row);
+      if (row.distance <= task.max_distance && task.results.rows.size() < k)
+        task.results.rows.push_back(row);
     }
   }
 

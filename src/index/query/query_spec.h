@@ -6,12 +6,14 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <string_view>
 
 #include <absl/container/flat_hash_set.h>
 
 namespace flashvec {
 
 class CodeFilter;
+class Eligibility;
 
 // The writes since the build of a version.
 struct WriteEffects {
@@ -21,6 +23,9 @@ struct WriteEffects {
   std::function<bool(uint64_t)> is_hidden;
   // The live written rows. If positive, the plan has a QueryPlan::Step::kSearchWrittenRows.
   size_t written_count = 0;
+  // Optional. Returns the key that an update has given to an attribute of a built row.
+  std::function<std::optional<std::string_view>(uint32_t column_index, uint64_t id)>
+      find_updated_key;
 };
 
 struct QuerySpec {
@@ -48,6 +53,14 @@ struct QuerySpec {
   uint32_t fixed_filter_budget = 0;
 
   WriteEffects writes;
+
+  // The attributes that the scans return with their results, as indices into pb.Codec.attributes.
+  std::span<const uint32_t> attribute_columns;
+  // If positive, `k` is only a first estimate. The scans yield this many eligible results, and the
+  // plan stops at QueryPlan::Step::kAwaitDepth after each batch.
+  size_t candidate_count = 0;
+  // Optional. That of another query with the same removed ids, which saves indexing them again.
+  const Eligibility* shared_eligibility = nullptr;
 };
 
 // Decides which scanned ids are *removed* from the answer. The plan depends on how many rows are

@@ -10,6 +10,7 @@
 #include "index/routing/group_block.h"
 #include "index/routing/shard_map.h"
 #include "index/scan/merge.h"
+#include "index/scan/tuple_vector.h"
 
 namespace flashvec {
 
@@ -68,6 +69,12 @@ struct ShardTask {
   const CodeFilter* filter = nullptr;
   std::vector<float> eligible_shares;
   ScanStatistics statistics;
+
+  // Those of the QuerySpec. The scan sets one of `tuples` for each id of `result`, unless there are
+  // no `attribute_columns`.
+  std::span<const float> vector;
+  std::span<const uint32_t> attribute_columns;
+  TupleVector tuples;
 };
 
 // The `limit` of a scan whose lists have `weight` of the `total_weight` of a query's lists.

@@ -139,12 +139,24 @@ void TrafficSampler::Recorder::RecordAnswer(const pb::VersionManifest& manifest,
                                             const v1::SearchRequest& request,
                                             const v1::SearchResponse& response,
                                             bool is_near_denied_ids) {
+  RecordAnswer(manifest, [&](AnswerConsumer consume_answer, Random& /*random*/) {
+    consume_answer(request, response, is_near_denied_ids);
+  });
+}
+
+void TrafficSampler::Recorder::RecordAnswer(
+    const pb::VersionManifest& manifest,
+    absl::FunctionRef<void(AnswerConsumer, Random&)> provide_answer) {
   Stream*& stream = stream_by_key_hash_[absl::HashOf(manifest.index(), manifest.model_tag())];
   if (stream == nullptr) stream = &sampler_->GetStream(manifest.index(), manifest.model_tag());
   const uint32_t request_count = stream->GetRequestsPerSample();
   if (random_.NextBelow(request_count) != 0) return;
-  stream->AddSample(manifest, request, response, is_near_denied_ids, request_count,
-                    sampler_->options_.queries_per_audit);
+  const auto add_sample = [&](const v1::SearchRequest& request, const v1::SearchResponse& response,
+                              bool is_near_denied_ids) {
+    stream->AddSample(manifest, request, response, is_near_denied_ids, request_count,
+                      sampler_->options_.queries_per_audit);
+  };
+  provide_answer(add_sample, random_);
 }
 
 TrafficSampler::TrafficSampler(const TrafficSamplerOptions& options) : options_(options) {}

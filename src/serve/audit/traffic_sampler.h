@@ -10,6 +10,7 @@
 #include <utility>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "flashvec/internal/audit_service.pb.h"
 #include "flashvec/internal/manifest.pb.h"
@@ -38,6 +39,12 @@ class TrafficSampler {
     // index and model tag write to shared memory. Only the first call for each may wait for a lock.
     void RecordAnswer(const pb::VersionManifest& manifest, const v1::SearchRequest& request,
                       const v1::SearchResponse& response, bool is_near_denied_ids = false);
+
+    // The same for an answer whose messages are created only if it is sampled.
+    using AnswerConsumer = absl::FunctionRef<void(
+        const v1::SearchRequest&, const v1::SearchResponse&, bool is_near_denied_ids)>;
+    void RecordAnswer(const pb::VersionManifest& manifest,
+                      absl::FunctionRef<void(AnswerConsumer, Random&)> provide_answer);
 
    private:
     TrafficSampler* sampler_;

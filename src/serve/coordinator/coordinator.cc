@@ -6,9 +6,12 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
 
+#include "rpc/query_vectors.h"
+#include "serve/coordinator/audited_answer.h"
 #include "serve/coordinator/query_executor.h"
 #include "serve/coordinator/query_forwarder.h"
 #include "serve/coordinator/query_refusals.h"
+#include "serve/coordinator/request_spec.h"
 #include "serve/coordinator/request_validation.h"
 #include "serve/coordinator/written_rows.h"
 
@@ -21,32 +24,11 @@ constexpr Duration kMaxForwardedVersionWait = std::chrono::milliseconds(2);
 constexpr Duration kBlockCopyTimeout = std::chrono::milliseconds(500);
 constexpr Duration kTimingScanTimeout = std::chrono::milliseconds(100);
 
-QuerySpec CreateQuerySpec(const Query& query) {
-  const Denylist* denylist = query.pinned.index->denylist.get();
-  return {.vector = query.request.query(),
-          .k = query.request.k(),
-          .exclude_ids = query.request.exclude_ids(),
-          .denied_count = denylist->size(),
-          .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); },
-          .is_shard_local = [version = query.pinned.version](
-                                uint32_t shard) { return version->shards[shard].local != nullptr; },
-          .filter = query.filter.get(),
-          .writes = GetWriteEffects(query)};
-}
-
 void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {
   response.Clear();
   pinned.DescribeAnswer(response);
   response.mutable_ids()->Resize(static_cast<int>(k), 0);
   response.mutable_distances()->Resize(static_cast<int>(k), 0);
-}
-
-// A correction adds bits only for queries without a filter and with a k in the range.
-bool IsNearDeniedIds(const Query& query, const MergedResult& answer) {
-  const v1::SearchRequest& request = query.request;
-  return query.pinned.index->denylist->size() > request.k() &&
-         answer.excluded_count > request.exclude_ids_size() + size_t{request.k()} &&
-         query.filter == nullptr && request.k() >= query.pinned.data().manifest().promise().min_k();
 }
 
 }  // namespace
@@ -87,19 +69,24 @@ Task<> Coordinator::CopyBlocks(Query query) {
 
 Task<> Coordinator::RunTimingScan(Query query) {
   ShardTask task = query.timing_scan.value_or(ShardTask());
+  task.vector = GetQueryVector(query.request, 0);
   query.deadline = context_.loop.GetTime() + kTimingScanTimeout;
   AdmissionTicket ticket(context_.admission, query.priority, query.deadline);
   ticket.StartReading(task.lists.size() * query.pinned.data().codec().list_bytes());
   // A scan that misses its deadline also yields a sample.
-  (co_await searcher_.ScanLists(query.CreateScope(task.shard), query.request.query(), task, ticket))
-      .IgnoreError();
+  ShardTask* const tasks[] = {&task};
+  (co_await searcher_.ScanLists(query.CreateScope(task.shard), tasks, ticket)).IgnoreError();
 }
 
 Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   CO_RETURN_IF_ERROR(co_await WaitForVersion(query));
   const VersionData& version = query.pinned.data();
   CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
-  CO_RETURN_IF_ERROR(version.distance_resolution().CheckQuery(query.request.query()));
+  for (size_t i = 0; i < GetVectorCount(query.request); ++i) {
+    CO_RETURN_IF_ERROR(version.distance_resolution().CheckQuery(GetQueryVector(query.request, i)));
+  }
+  CO_ASSIGN_OR_RETURN(query.attribute_columns,
+                      FindAttributeColumns(version.manifest(), query.request));
   CO_ASSIGN_OR_RETURN(query.filter, query.pinned.CompileFilter(query.request.filter()));
   if (query.request.skip_search()) {
     WriteZeroResponse(query.pinned, query.request.k(), query.response);
@@ -128,13 +115,15 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
 
   const VersionData& version = query.pinned.data();
   const auto plan = plans_.AcquireObject();
-  plan->Start(version.GetRoutingData(), CreateQuerySpec(query));
-  const uint64_t region = CombineHashes(version.shard_ids().front(), plan->region());
+  plan->Start(version.GetRoutingData(), CreateRequestSpec(query));
+  // The first vector locates a request.
+  const QueryPlan& first_plan = plan->GetVectorPlan(0);
+  const uint64_t region = CombineHashes(version.shard_ids().front(), first_plan.region());
   const double region_rate =
       searcher_.lists().HasCache() ? hot_regions_.RecordQuery(region, context_.loop.GetTime()) : 0;
   query.is_hot = region_rate > 0;
   QueryExecutor executor(searcher_, query, *plan, ticket);
-  if (may_forward && !executor.IsShardLocal(plan->home())) {
+  if (may_forward && !executor.IsShardLocal(first_plan.home())) {
     ticket.ReleaseBytes();
     const auto status = co_await TryForward(context_, cache_replicas_, query);
     if (status) co_return *status;
@@ -161,22 +150,22 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     }
   }
   if (query.copies_blocks) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(CheckDepthLimit(*plan, query));
   executor.WriteResponse();
   if (plan->IsBelowTarget()) context_.counters.RecordEvent(Event::kImpreciseAnswer);
   // The client spreads the region's queries over its candidates, so each one stands for that many.
   const Duration service_time = context_.admission.EstimateServiceTime(
-      plan->scanned_list_count() * version.codec().list_bytes());
+      plan->CountScannedLists() * version.codec().list_bytes());
   const NodeKeys keys = ChooseCacheReplicas(
       context_.peers, region,
       region_rate * ToSeconds(service_time) * query.request.candidate_node_count(),
-      query.CreateScope(plan->home()).route().replicas);
+      query.CreateScope(first_plan.home()).route().replicas);
   query.response.mutable_cache_replica_keys()->Assign(keys.begin(), keys.end());
   if (!keys.empty()) context_.counters.RecordEvent(Event::kHotRegion);
   const auto& current_versions = query.pinned.index->current_versions;
   const auto current = current_versions.find(version.manifest().model_tag());
   if (current != current_versions.end() && current->second == version.version()) {
-    recorder_.RecordAnswer(version.manifest(), query.request, query.response,
-                           IsNearDeniedIds(query, plan->answer()));
+    RecordAuditedAnswer(query, *plan, recorder_);
   }
   // The audit has the answer even if it is refused, and so corrects the version.
   co_return CheckEstimatedRecall(*plan, query);

@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "dispatch/async/task_group.h"
+#include "index/query/request_plan.h"
 #include "serve/coordinator/hot_region_tracker.h"
 #include "serve/coordinator/query.h"
 #include "serve/shard/shard_searcher.h"
@@ -19,10 +20,11 @@ class Coordinator {
   explicit Coordinator(ShardSearcher& searcher) : searcher_(searcher) {}
 
   SearchTask Search(Query query);
+  // Pins the version and the revision of `query`. A node that is behind the client waits briefly.
+  Task<absl::Status> WaitForVersion(Query& query);
 
  private:
   Task<absl::Status> AnswerQuery(Query& query);
-  Task<absl::Status> WaitForVersion(Query& query);
   absl::Status PinVersion(Query& query) const;
   Task<absl::Status> ExecuteQuery(Query& query, bool may_forward);
   Task<> CopyBlocks(Query query);
@@ -33,7 +35,7 @@ class Coordinator {
   TrafficSampler::Recorder recorder_{*context_.options.sampler};
   CacheReplicaTable cache_replicas_;
   HotRegionTracker hot_regions_;
-  ObjectPool<QueryPlan> plans_{/*max_idle_count=*/64};
+  ObjectPool<RequestPlan> plans_{/*max_idle_count=*/64};
   size_t running_query_count_ = 0;
   // At most one. A finished Task would keep its Query, and so every version of the pinned view.
   TaskGroup block_copies_;

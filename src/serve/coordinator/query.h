@@ -2,6 +2,8 @@
 
 #include <memory>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include <absl/container/flat_hash_set.h>
 
@@ -35,10 +37,11 @@ struct Query {
   // A node is usually only milliseconds behind. The wait leaves the client time for another node.
   Duration GetMaxCatchUpWait() const { return (deadline - arrival_time) / 4; }
 
-  // Has the vector and the filter.
-  pb::ShardRequest CreateShardRequest() const {
+  // Also has the filter and the attribute columns.
+  pb::ShardRequest CreateShardRequest(std::span<const float> vector) const {
     pb::ShardRequest result;
-    *result.mutable_query() = request.query();
+    result.mutable_query()->Assign(vector.begin(), vector.end());
+    result.mutable_attribute_columns()->Assign(attribute_columns.begin(), attribute_columns.end());
     if (filter == nullptr) return result;
     *result.mutable_filter() = request.filter();
     result.set_revision(filter->revision());
@@ -47,7 +50,7 @@ struct Query {
     return result;
   }
 
-  // Validation makes its vector canonical.
+  // Validation makes its vectors canonical.
   v1::SearchRequest request;
   google::protobuf::RepeatedField<float> original_vector = request.query();
   TimePoint arrival_time;
@@ -64,6 +67,8 @@ struct Query {
   PinnedVersion pinned;
   // That of `request`, if it has one, for the pinned version.
   std::unique_ptr<const CodeFilter> filter;
+  // The indices of the request's `group_by`, if it has one, and then of its `return_attributes`.
+  std::vector<uint32_t> attribute_columns;
   // Those among the results of its scans so far.
   absl::flat_hash_set<uint64_t> hidden_ids;
   // A scan that runs after the query's refusal, only to update the ScanTimeEstimator.

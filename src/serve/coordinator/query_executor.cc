@@ -8,6 +8,8 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_format.h>
 
+#include "index/attributes/attribute_values.h"
+#include "index/query/shared_lists.h"
 #include "serve/coordinator/written_rows.h"
 #include "serve/delta/version_delta.h"
 
@@ -20,6 +22,22 @@ constexpr double kMaxMissingShare = 0.1;
 
 // Queries that wait for the scores of a failed shard must not keep all others from starting.
 constexpr Duration kMaxScoringReservation = std::chrono::milliseconds(50);
+
+// The results of one bundle fit in a message with their statistics and group keys.
+constexpr size_t kMaxBundleResultCount = 2 * kMaxCappedDepth;
+
+// `message` is a pb::ShardRequest or a pb::FurtherTask.
+void WriteTaskInput(const ShardTask& task, bool is_scan, auto& message) {
+  message.mutable_query()->Assign(task.vector.begin(), task.vector.end());
+  *message.mutable_block_ids() =
+      is_scan && !task.threshold ? PackBlockIds(task.lists) : PackBlockIds(task.groups);
+  message.set_limit(task.limit);
+  message.set_estimates_errors(task.estimates_errors);
+  if (task.threshold) {
+    message.set_max_score(task.threshold->max_score);
+    message.set_max_list_count(task.threshold->max_list_count);
+  }
+}
 
 absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, ShardTask& task) {
   if (response.distances_size() != response.ids_size() ||
@@ -41,6 +59,12 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
                                            response.measured_shares().end());
     task.statistics.rejected_counts.assign(response.rejected_counts().begin(),
                                            response.rejected_counts().end());
+    if (!task.attribute_columns.empty() &&
+        (!task.tuples.ParseTuples(response.attribute_tuples(), task.attribute_columns.size()) ||
+         task.tuples.size() != task.result.ids.size())) {
+      return absl::InternalError(
+          absl::StrFormat("the response of shard %d has malformed attribute_tuples", task.shard));
+    }
     if (task.HasStatistics() || task.filter == nullptr) return absl::OkStatus();
     return absl::InternalError(
         absl::StrFormat("the response of shard %d has malformed scan statistics", task.shard));
@@ -89,36 +113,44 @@ Task<absl::Status> QueryExecutor::RunStep() {
 Task<absl::Status> QueryExecutor::SearchWrittenRows() {
   ticket_.ReleaseBytes();
   std::vector<MemberIndex> members;
-  CO_RETURN_IF_ERROR(co_await FindWrittenRows(searcher_, query_, plan_.written_task(), members));
+  std::vector<Task<absl::Status>> searches;
+  for (QueryPlan* plan : plan_.active_plans()) {
+    searches.push_back(FindWrittenRows(searcher_, query_, plan->written_task(), members));
+  }
+  CO_RETURN_IF_ERROR(co_await AwaitAll(std::move(searches)));
   for (const MemberIndex member : members) AddInvolvedMember(member);
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> QueryExecutor::RunShardTasks() {
-  absl::InlinedVector<ShardTask*, 8> local_tasks;
-  absl::InlinedVector<ShardTask*, 8> remote_tasks;
-  size_t byte_count = 0;
+  TaskBundles local_bundles;
+  TaskBundles remote_bundles;
   for (ShardTask* task : plan_.tasks()) {
     if (task->threshold && IsTaskLocal(*task)) CO_RETURN_IF_ERROR(co_await ScoreLocally(*task));
     const bool is_local = !task->threshold && IsTaskLocal(*task);
-    (is_local ? local_tasks : remote_tasks).push_back(task);
-    if (is_local) byte_count += task->lists.size() * query_.pinned.data().codec().list_bytes();
+    AddToBundle(*task, is_local ? local_bundles : remote_bundles);
   }
   if (IsScanning()) {
+    size_t byte_count = 0;
+    for (const TaskBundle& bundle : local_bundles) {
+      byte_count += SharedLists(bundle).ids().size() * query_.pinned.data().codec().list_bytes();
+    }
     CO_RETURN_IF_ERROR(ticket_.CheckDeadline(byte_count));
     ticket_.StartReading(byte_count);
   }
 
   // The requests leave before the local work starts, and a refusal among them cancels that work.
   std::vector<Task<absl::Status>> runs;
-  for (ShardTask* task : remote_tasks) runs.push_back(RunRemotely(*task));
+  for (const TaskBundle& bundle : remote_bundles) runs.push_back(RunRemotely(bundle));
   if (IsScanning()) {
-    runs.push_back(RunLocalScans(local_tasks));
+    runs.push_back(RunLocalScans(local_bundles));
   } else {
-    for (ShardTask* task : local_tasks) runs.push_back(ScoreLocally(*task));
+    for (const TaskBundle& bundle : local_bundles) {
+      for (ShardTask* task : bundle) runs.push_back(ScoreLocally(*task));
+    }
   }
   const Task<> release =
-      IsScanning() || remote_tasks.empty() ? Task<>() : ReleaseTicketAfterDelay();
+      IsScanning() || remote_bundles.empty() ? Task<>() : ReleaseTicketAfterDelay();
   const absl::Status status = co_await AwaitAll(std::move(runs));
   for (const ShardTask* task : plan_.tasks()) {
     if (!IsScanning()) break;
@@ -128,8 +160,21 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
   co_return status;
 }
 
+void QueryExecutor::AddToBundle(ShardTask& task, TaskBundles& bundles) const {
+  const auto accepts_task = [&task](const TaskBundle& bundle) {
+    size_t result_count = task.limit;
+    for (const ShardTask* other : bundle) result_count += other->limit;
+    return bundle.front()->shard == task.shard && result_count <= kMaxBundleResultCount;
+  };
+  // The tasks of one vector share no list.
+  TaskBundle* bundle = query_.request.vector_count() > 1
+                           ? std::ranges::find_if(bundles, accepts_task)
+                           : bundles.end();
+  (bundle != bundles.end() ? *bundle : bundles.emplace_back()).push_back(&task);
+}
+
 Task<absl::Status> QueryExecutor::ScoreLocally(ShardTask& task) {
-  return searcher_.ScoreGroups(query_.CreateScope(task.shard), query_.request.query(), task);
+  return searcher_.ScoreGroups(query_.CreateScope(task.shard), task.vector, task);
 }
 
 Task<> QueryExecutor::ReleaseTicketAfterDelay() {
@@ -137,19 +182,16 @@ Task<> QueryExecutor::ReleaseTicketAfterDelay() {
   ticket_.ReleaseBytes();
 }
 
-Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
+Task<absl::Status> QueryExecutor::RunRemotely(const TaskBundle& bundle) {
+  const ShardTask& task = *bundle.front();
   const ShardScope scope = query_.CreateScope(task.shard);
   const bool is_scan = IsScanning();
   pb::NodeMethod method = pb::NODE_METHOD_SCORE_GROUPS;
   if (is_scan) method = task.threshold ? pb::NODE_METHOD_SCAN_GROUPS : pb::NODE_METHOD_SCAN_LISTS;
-  pb::ShardRequest request = query_.CreateShardRequest();
-  *request.mutable_block_ids() =
-      method == pb::NODE_METHOD_SCAN_LISTS ? PackBlockIds(task.lists) : PackBlockIds(task.groups);
-  request.set_limit(task.limit);
-  request.set_estimates_errors(task.estimates_errors);
-  if (task.threshold) {
-    request.set_max_score(task.threshold->max_score);
-    request.set_max_list_count(task.threshold->max_list_count);
+  pb::ShardRequest request = query_.CreateShardRequest(task.vector);
+  WriteTaskInput(task, is_scan, request);
+  for (const ShardTask* further_task : std::span(bundle).subspan(1)) {
+    WriteTaskInput(*further_task, is_scan, *request.add_further_tasks());
   }
   pb::ShardResponse response;
   const CallResult result =
@@ -157,38 +199,46 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   CO_RETURN_IF_ERROR(result.status);
   AddInvolvedMember(result.node);
   AddReadCost({response.drive_reads(), response.drive_bytes_read()});
-  co_return ReadTaskOutput(response, is_scan, task);
+  if (std::cmp_not_equal(response.further_responses_size() + 1, bundle.size())) {
+    co_return absl::InternalError(
+        absl::StrFormat("the response of shard %d has %d further_responses for %d tasks",
+                        task.shard, response.further_responses_size(), bundle.size()));
+  }
+  for (int i = 0; i < response.further_responses_size(); ++i) {
+    CO_RETURN_IF_ERROR(ReadTaskOutput(response.further_responses(i), is_scan, *bundle[i + 1]));
+  }
+  co_return ReadTaskOutput(response, is_scan, *bundle.front());
 }
 
-Task<absl::Status> QueryExecutor::RunLocalScans(std::span<ShardTask* const> tasks) {
+Task<absl::Status> QueryExecutor::RunLocalScans(const TaskBundles& bundles) {
   std::vector<Task<absl::Status>> scans;
-  for (ShardTask* task : tasks) scans.push_back(ScanWithStallHedge(*task));
+  for (const TaskBundle& bundle : bundles) scans.push_back(ScanWithStallHedge(bundle));
   const absl::Status status = co_await AwaitAll(std::move(scans));
   // The ticket still has the bytes of any lists that another replica sent or scanned.
   ticket_.ReleaseBytes();
   co_return status;
 }
 
-Task<absl::Status> QueryExecutor::ScanLocally(ShardTask& task) {
-  CO_ASSIGN_OR_RETURN(const ReadCost cost,
-                      co_await searcher_.ScanLists(query_.CreateScope(task.shard),
-                                                   query_.request.query(), task, ticket_));
+Task<absl::Status> QueryExecutor::ScanLocally(const TaskBundle& bundle) {
+  CO_ASSIGN_OR_RETURN(
+      const ReadCost cost,
+      co_await searcher_.ScanLists(query_.CreateScope(bundle.front()->shard), bundle, ticket_));
   AddReadCost(cost);
   co_return absl::OkStatus();
 }
 
 // Also asks another replica while the drives are stalled.
-Task<absl::Status> QueryExecutor::ScanWithStallHedge(ShardTask& task) {
+Task<absl::Status> QueryExecutor::ScanWithStallHedge(const TaskBundle& bundle) {
   Signal finished(context_.loop);
   std::optional<absl::Status> local_status;
   std::optional<absl::Status> remote_status;
-  const Task<> local_scan = StoreResult(ScanLocally(task), local_status, finished);
+  const Task<> local_scan = StoreResult(ScanLocally(bundle), local_status, finished);
   while (!local_status && !searcher_.lists().AreDrivesStalled()) {
     co_await finished.WaitUntil(context_.loop.GetTime() + StallDetector::kCheckInterval);
   }
   if (local_status) co_return *local_status;
 
-  const Task<> remote_scan = StoreResult(RunRemotely(task), remote_status, finished);
+  const Task<> remote_scan = StoreResult(RunRemotely(bundle), remote_status, finished);
   while (local_status != absl::OkStatus() && remote_status != absl::OkStatus()) {
     if (local_status && remote_status) co_return *local_status;
     co_await finished.WaitUntil(TimePoint::max());
@@ -207,13 +257,20 @@ void QueryExecutor::AddReadCost(const ReadCost& cost) {
 }
 
 void QueryExecutor::WriteResponse() {
-  const MergedResult& answer = plan_.answer();
+  const std::span<const uint64_t> ids = plan_.GetIds();
+  const std::span<const float> distances = plan_.GetDistances();
   v1::SearchResponse& response = query_.response;
   query_.pinned.DescribeAnswer(response);
-  response.mutable_ids()->Assign(answer.ids.begin(), answer.ids.end());
-  response.mutable_distances()->Assign(answer.distances.begin(), answer.distances.end());
+  response.mutable_ids()->Assign(ids.begin(), ids.end());
+  response.mutable_distances()->Assign(distances.begin(), distances.end());
+  const std::vector<uint32_t>& columns = query_.attribute_columns;
+  for (size_t i = query_.request.group_by().empty() ? 0 : 1; i < columns.size(); ++i) {
+    v1::AttributeValues& values = *response.add_attributes() = CreateAttributeValues(
+        query_.pinned.data().codec().ToProto().attributes(static_cast<int>(columns[i])));
+    for (const uint64_t id : ids) AppendAttributeValue(plan_.attributes().GetKey(id, i), values);
+  }
   response.set_is_below_target(plan_.IsBelowTarget());
-  response.mutable_cost()->set_lists_scanned(plan_.scanned_list_count());
+  response.mutable_cost()->set_lists_scanned(plan_.CountScannedLists());
   response.mutable_cost()->set_node_count(involved_members_.size());
 }
 

@@ -2,7 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "index/query/query_plan.h"
+#include "index/query/request_plan.h"
 #include "serve/coordinator/query.h"
 #include "serve/shard/shard_searcher.h"
 
@@ -12,7 +12,7 @@ namespace flashvec {
 // blocks, and otherwise on a replica of its shard. Not thread-safe.
 class QueryExecutor {
  public:
-  QueryExecutor(ShardSearcher& searcher, Query& query, QueryPlan& plan, AdmissionTicket& ticket)
+  QueryExecutor(ShardSearcher& searcher, Query& query, RequestPlan& plan, AdmissionTicket& ticket)
       : searcher_(searcher), query_(query), plan_(plan), ticket_(ticket) {}
 
   // Whether the current step's task for `shard` would run on this thread.
@@ -25,15 +25,20 @@ class QueryExecutor {
   void WriteResponse();
 
  private:
+  // Tasks of one shard that run together, and so read a shared list once.
+  using TaskBundle = absl::InlinedVector<ShardTask*, 2>;
+  using TaskBundles = absl::InlinedVector<TaskBundle, 8>;
+
   bool IsScanning() const { return plan_.step() == QueryPlan::Step::kScanLists; }
   bool IsTaskLocal(const ShardTask& task);
   Task<absl::Status> SearchWrittenRows();
   Task<absl::Status> RunShardTasks();
-  Task<absl::Status> RunRemotely(ShardTask& task);
+  void AddToBundle(ShardTask& task, TaskBundles& bundles) const;
+  Task<absl::Status> RunRemotely(const TaskBundle& bundle);
   Task<absl::Status> ScoreLocally(ShardTask& task);
-  Task<absl::Status> RunLocalScans(std::span<ShardTask* const> tasks);
-  Task<absl::Status> ScanLocally(ShardTask& task);
-  Task<absl::Status> ScanWithStallHedge(ShardTask& task);
+  Task<absl::Status> RunLocalScans(const TaskBundles& bundles);
+  Task<absl::Status> ScanLocally(const TaskBundle& bundle);
+  Task<absl::Status> ScanWithStallHedge(const TaskBundle& bundle);
   Task<> ReleaseTicketAfterDelay();
   void AddInvolvedMember(MemberIndex member);
   void AddReadCost(const ReadCost& cost);
@@ -41,7 +46,7 @@ class QueryExecutor {
   ShardSearcher& searcher_;
   ThreadContext& context_ = searcher_.context();
   Query& query_;
-  QueryPlan& plan_;
+  RequestPlan& plan_;
   AdmissionTicket& ticket_;
   absl::InlinedVector<MemberIndex, 16> involved_members_ = {kLocalMember};
 };

@@ -4,6 +4,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "rpc/query_vectors.h"
 #include "util/hash.h"
 
 namespace flashvec {
@@ -34,9 +35,10 @@ Task<std::optional<absl::Status>> TryForward(ThreadContext& context,
   const VersionData& version = query.pinned.data();
   const std::vector<ShardRoute>& shards = query.pinned.version->shards;
   const QueryLocation location =
-      shards.size() == 1 ? QueryLocation{.homes = {0}}
-                         : version.shard_map().LocateQuery(version.router(), query.request.query(),
-                                                           query.request.k());
+      shards.size() == 1
+          ? QueryLocation{.homes = {0}}
+          : version.shard_map().LocateQuery(version.router(), GetQueryVector(query.request, 0),
+                                            query.request.k());
   std::vector<MemberIndex> members;
   std::vector<MemberIndex> fallback_members;
   bool holds_home = false;

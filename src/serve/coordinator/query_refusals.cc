@@ -19,7 +19,7 @@ constexpr Duration kMaxTimePerRankedList = std::chrono::nanoseconds(200);
 constexpr size_t kTimingScanBytes = size_t{4} << 20;
 
 // Takes a random part of the largest local scan, since the same part would soon be in the cache.
-std::optional<ShardTask> CreateTimingScan(const QueryPlan& plan, const Query& query) {
+std::optional<ShardTask> CreateTimingScan(const RequestPlan& plan, const Query& query) {
   const auto count_local_lists = [&query](const ShardTask* task) {
     return query.CreateScope(task->shard).route().local != nullptr ? task->lists.size() : 0;
   };
@@ -52,19 +52,30 @@ CostCause FindCostCause(const v1::SearchRequest& request, size_t removed_count) 
           "exclude fewer of its nearest ids, or build without the denied rows"};
 }
 
-absl::Status CheckRankingLimit(const QueryPlan& plan, const Query& query) {
-  if (!plan.planner().ExceedsRankingLimit()) return absl::OkStatus();
-  const CostCause cause = FindCostCause(query.request, plan.planned_removed_count());
-  return absl::ResourceExhaustedError(
-      absl::StrFormat("%s needs more than the nearest %d lists for the recall target; %s",
-                      cause.subject, kMaxRankedListCount, cause.remedies));
+absl::Status CheckRankingLimit(const RequestPlan& plan, const Query& query) {
+  for (const QueryPlan* vector_plan : plan.active_plans()) {
+    if (!vector_plan->planner().ExceedsRankingLimit()) continue;
+    const CostCause cause = FindCostCause(query.request, vector_plan->planned_removed_count());
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("%s needs more than the nearest %d lists for the recall target; %s",
+                        cause.subject, kMaxRankedListCount, cause.remedies));
+  }
+  return absl::OkStatus();
 }
 
-absl::Status CheckEstimatedRecall(const QueryPlan& plan, const Query& query) {
+absl::Status CheckDepthLimit(const RequestPlan& plan, const Query& query) {
+  if (!plan.exceeds_depth_limit()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "max_per_group = %d leaves %d of the nearest %d rows, fewer than k = %d; lower k or raise "
+      "max_per_group",
+      query.request.max_per_group(), plan.GetIds().size(), kMaxCappedDepth, query.request.k()));
+}
+
+absl::Status CheckEstimatedRecall(const RequestPlan& plan, const Query& query) {
   if (!plan.IsBelowTarget() || query.request.allow_below_target()) return absl::OkStatus();
   const pb::VersionManifest& manifest = query.pinned.data().manifest();
   std::string rows = "the nearest rows of this query";
-  if (const size_t count = plan.answer().excluded_count; count > query.request.k() / 4) {
+  if (const size_t count = plan.CountRemovedIds(); count > query.request.k() / 4) {
     rows = absl::StrFormat("the rows behind %d denied or excluded ids", count);
   } else if (query.filter != nullptr) {
     rows = "the rows that the filter leaves";
@@ -77,11 +88,16 @@ absl::Status CheckEstimatedRecall(const QueryPlan& plan, const Query& query) {
       rows));
 }
 
-absl::Status CheckFilterCost(const QueryPlan& plan, ScanTimeEstimator& estimator, TimePoint now,
+absl::Status CheckFilterCost(const RequestPlan& plan, ScanTimeEstimator& estimator, TimePoint now,
                              Query& query) {
   const size_t list_bytes = query.pinned.data().codec().list_bytes();
   const bool is_ranking = plan.step() == QueryPlan::Step::kScoreGroups;
-  size_t list_count = is_ranking ? plan.planner().filtered_ranking().width() : 0;
+  size_t list_count = 0;
+  size_t removed_count = 0;
+  for (const QueryPlan* vector_plan : plan.active_plans()) {
+    if (is_ranking) list_count += vector_plan->planner().filtered_ranking().width();
+    removed_count = std::max(removed_count, vector_plan->planned_removed_count());
+  }
   // The shards read in parallel.
   for (const ShardTask* task : plan.tasks()) list_count = std::max(list_count, task->lists.size());
   Duration time =
@@ -94,7 +110,7 @@ absl::Status CheckFilterCost(const QueryPlan& plan, ScanTimeEstimator& estimator
     // The nodes that would read the lists also check the deadline.
     if (!query.timing_scan) estimator = {};
   }
-  const CostCause cause = FindCostCause(query.request, plan.planned_removed_count());
+  const CostCause cause = FindCostCause(query.request, removed_count);
   return absl::ResourceExhaustedError(absl::StrFormat(
       "%s needs to %s %d lists, or about %.1f ms, but %.1f ms of the timeout remain; raise the "
       "timeout, %s",

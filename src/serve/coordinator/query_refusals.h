@@ -7,7 +7,7 @@
 
 #include <absl/status/status.h>
 
-#include "index/query/query_plan.h"
+#include "index/query/request_plan.h"
 #include "serve/coordinator/query.h"
 #include "serve/shard/scan_time_estimator.h"
 
@@ -23,15 +23,18 @@ struct CostCause {
 CostCause FindCostCause(const v1::SearchRequest& request, size_t removed_count);
 
 // Returns RESOURCE_EXHAUSTED if the current step of `plan` would rank too many lists.
-absl::Status CheckRankingLimit(const QueryPlan& plan, const Query& query);
+absl::Status CheckRankingLimit(const RequestPlan& plan, const Query& query);
+
+// Returns RESOURCE_EXHAUSTED if the finished `plan` has ended at kMaxCappedDepth.
+absl::Status CheckDepthLimit(const RequestPlan& plan, const Query& query);
 
 // Returns FAILED_PRECONDITION if the answer of the finished `plan` is below the recall target,
 // unless the request has `allow_below_target`.
-absl::Status CheckEstimatedRecall(const QueryPlan& plan, const Query& query);
+absl::Status CheckEstimatedRecall(const RequestPlan& plan, const Query& query);
 
 // Returns RESOURCE_EXHAUSTED, with what would help, unless the remaining work of a filtered `plan`
 // can finish by the deadline of `query`. Call it before each step. May set `query.timing_scan`.
-absl::Status CheckFilterCost(const QueryPlan& plan, ScanTimeEstimator& estimator, TimePoint now,
+absl::Status CheckFilterCost(const RequestPlan& plan, ScanTimeEstimator& estimator, TimePoint now,
                              Query& query);
 
 }  // namespace flashvec

@@ -5,6 +5,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/scan/tuple_vector.h"
 #include "serve/delta/delta_follower.h"
 
 namespace flashvec {
@@ -14,7 +15,7 @@ namespace {
 constexpr size_t kRowsPerToleratedDenial = 20;
 
 Task<absl::Status> SearchRemotely(PeerClient& peers, ShardScope scope,
-                                  const pb::ShardRequest& request, std::vector<Neighbor>& rows,
+                                  const pb::ShardRequest& request, WrittenRowResults& results,
                                   std::vector<MemberIndex>& members) {
   pb::ShardResponse response;
   const CallResult result =
@@ -25,28 +26,36 @@ Task<absl::Status> SearchRemotely(PeerClient& peers, ShardScope scope,
                                                   scope.shard, response.ids_size(),
                                                   response.distances_size()));
   }
+  TupleVector tuples;
+  if (!request.attribute_columns().empty() &&
+      (!tuples.ParseTuples(response.attribute_tuples(), request.attribute_columns_size()) ||
+       std::cmp_not_equal(tuples.size(), response.ids_size()))) {
+    co_return absl::InternalError(
+        absl::StrFormat("shard %d returned malformed attribute_tuples", scope.shard));
+  }
   members.push_back(result.node);
   for (int i = 0; i < response.ids_size(); ++i) {
-    rows.push_back({response.distances(i), response.ids(i)});
+    results.rows.push_back({response.distances(i), response.ids(i)});
+    if (tuples.size() > 0) results.tuples[response.ids(i)] = tuples.GetTuple(i);
   }
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> SearchAllShards(ShardSearcher& searcher, const Query& query,
-                                   const pb::ShardRequest& request, std::vector<Neighbor>& rows,
+                                   const pb::ShardRequest& request, WrittenRowResults& results,
                                    std::vector<MemberIndex>& members) {
   const DeltaSnapshot& delta = *query.pinned.delta;
   std::vector<Task<absl::Status>> searches;
   // The requests leave before the local work starts.
   for (uint32_t shard = 0; shard < query.pinned.version->shards.size(); ++shard) {
     if (!delta.has_sharded_rows || delta.shard_rows.contains(shard)) continue;
-    searches.push_back(
-        SearchRemotely(searcher.context().peers, query.CreateScope(shard), request, rows, members));
+    searches.push_back(SearchRemotely(searcher.context().peers, query.CreateScope(shard), request,
+                                      results, members));
   }
   const auto search_locally = [&](const RowSnapshot& snapshot) {
     if (snapshot.last_row == 0) return;
     searches.push_back(searcher.written_rows().SearchRows(query.CreateScope(0), snapshot, request,
-                                                          query.filter.get(), rows));
+                                                          query.filter.get(), results));
   };
   search_locally(delta.common_rows);
   for (const auto& [shard, snapshot] : delta.shard_rows) search_locally(snapshot);
@@ -70,9 +79,13 @@ absl::Status PinRevision(Query& query) {
 WriteEffects GetWriteEffects(const Query& query) {
   const DeltaSnapshot* delta = query.pinned.delta.get();
   if (delta == nullptr) return {};
+  const auto find_updated_key = [delta](uint32_t column_index, uint64_t id) {
+    return FindUpdatedKey(delta->updates, column_index, id, /*after_revision=*/0, delta->revision);
+  };
   return {.hidden_count = delta->hidden_count,
           .is_hidden = [&query](uint64_t id) { return query.hidden_ids.contains(id); },
-          .written_count = delta->written_count};
+          .written_count = delta->written_count,
+          .find_updated_key = find_updated_key};
 }
 
 void RecordHiddenIds(const ShardTask& scan, Query& query) {
@@ -89,8 +102,8 @@ void RecordHiddenIds(const ShardTask& scan, Query& query) {
 Task<absl::Status> FindWrittenRows(ShardSearcher& searcher, const Query& query,
                                    WrittenRowTask& task, std::vector<MemberIndex>& members) {
   const Denylist& denylist = *query.pinned.index->denylist;
-  const size_t k = query.request.k();
-  pb::ShardRequest request = query.CreateShardRequest();
+  const size_t k = task.limit;
+  pb::ShardRequest request = query.CreateShardRequest(task.vector);
   request.set_revision(query.pinned.delta->revision);
   const std::span<const float> center = query.pinned.data().codec().ToProto().center();
   const float offset =
@@ -98,14 +111,14 @@ Task<absl::Status> FindWrittenRows(ShardSearcher& searcher, const Query& query,
   request.set_max_distance(task.max_distance - offset);
   std::vector<uint64_t> exclude_ids =
       query.pinned.delta->SelectHiddenIds(query.request.exclude_ids());
-  std::vector<Neighbor>& rows = task.rows;
+  std::vector<Neighbor>& rows = task.results.rows;
   for (size_t limit = k + std::min(denylist.size(), k / kRowsPerToleratedDenial);;
-       limit = std::min(2 * limit, size_t{2} * kMaxK)) {
+       limit = std::min(2 * limit, 2 * std::max<size_t>(k, kMaxK))) {
     std::ranges::sort(exclude_ids);
     request.mutable_exclude_ids()->Assign(exclude_ids.begin(), exclude_ids.end());
     request.set_limit(limit);
     rows.clear();
-    CO_RETURN_IF_ERROR(co_await SearchAllShards(searcher, query, request, rows, members));
+    CO_RETURN_IF_ERROR(co_await SearchAllShards(searcher, query, request, task.results, members));
     for (Neighbor& row : rows) row.distance += offset;
     std::ranges::sort(rows);
     const bool is_truncated = rows.size() >= limit;

@@ -17,7 +17,7 @@ absl::Status PinRevision(Query& query);
 WriteEffects GetWriteEffects(const Query& query);
 void RecordHiddenIds(const ShardTask& scan, Query& query);
 
-// Fills `task.rows` from every shard, and appends the other nodes that answered to `members`.
+// Fills `task.results` from every shard, and appends the other nodes that answered to `members`.
 Task<absl::Status> FindWrittenRows(ShardSearcher& searcher, const Query& query,
                                    WrittenRowTask& task, std::vector<MemberIndex>& members);
 

@@ -7,6 +7,7 @@
 
 #include "index/attributes/code_filter.h"
 #include "index/recall_promise.h"
+#include "rpc/query_vectors.h"
 #include "rpc/request_encoding.h"
 #include "serve/frontend/routing_service.h"
 #include "serve/shard/shard_service.h"
@@ -27,9 +28,16 @@ Task<> ReplyWhenFinished(Task<absl::StatusOr<Response>> task, std::shared_ptr<Se
 absl::Status CheckSearchLimits(const v1::SearchRequest& request) {
   if (request.index().size() > kMaxNameLength) return ValidateName("index", request.index());
   if (request.model_tag().size() > kMaxNameLength) return ValidateModelTag(request.model_tag());
-  if (std::cmp_greater(request.query_size(), kMaxDimension)) {
-    return absl::InvalidArgumentError(absl::StrCat("query has dimension ", request.query_size(),
-                                                   "; the limit is ", kMaxDimension));
+  if (request.group_by().size() > kMaxNameLength) {
+    return ValidateName("group_by", request.group_by());
+  }
+  for (const std::string& name : request.return_attributes()) {
+    if (name.size() > kMaxNameLength) return ValidateName("return_attributes", name);
+  }
+  RETURN_IF_ERROR(CheckVectorCount(request));
+  if (const size_t dimension = GetQueryVector(request, 0).size(); dimension > kMaxDimension) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("query has dimension ", dimension, "; the limit is ", kMaxDimension));
   }
   if (std::cmp_greater(request.exclude_ids_size(), kMaxExcludeIdCount)) {
     return absl::InvalidArgumentError(absl::StrCat(

@@ -1,7 +1,9 @@
 #include "serve/shard/shard_searcher.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 
+#include "index/query/shared_lists.h"
 #include "serve/state/local_shard.h"
 
 namespace flashvec {
@@ -54,46 +56,60 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
 }
 
 Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
-                                                        std::span<const float> query,
-                                                        ShardTask& task, AdmissionTicket& ticket) {
+                                                        std::span<ShardTask* const> tasks,
+                                                        AdmissionTicket& ticket) {
   Duration selection_time{0};
   // Also if the scan misses its deadline or is cancelled.
   const absl::Cleanup record_service_time = [&] {
-    if (task.filter == nullptr) return;
+    if (tasks.front()->filter == nullptr) return;
     ServiceTimeSample sample = ticket.TakeServiceTimeSample();
     sample.duration += selection_time;
-    GetScanTimeEstimator(scope.data().codec(), task).AddSample(sample);
+    // A shared list takes the time of several scans, which would overstate that of other queries.
+    if (tasks.size() > 1) return;
+    GetScanTimeEstimator(scope.data().codec(), *tasks.front()).AddSample(sample);
   };
-  const auto scanner = scanners_.AcquireObject();
-  scanner->Reset(scope.data().codec(), query, task.limit, task.filter, task.estimates_errors);
-  const auto scan_list = [&](size_t /*index*/, std::string_view list, std::string_view next_data) {
-    scanner->Scan(list, next_data);
+  absl::InlinedVector<ObjectPool<TaskScanner>::Lease, 1> scanners;
+  for (const ShardTask* task : tasks) {
+    scanners.emplace_back(scanners_.AcquireObject())->Reset(scope.data().codec(), *task);
+  }
+  const SharedLists lists(tasks);
+  const auto scan_list = [&](size_t index, std::string_view list, std::string_view next_data) {
+    for (const uint32_t i : lists.GetScanIndices(index)) {
+      scanners[i]->Scan(list, std::exchange(next_data, {}));
+    }
   };
   CO_ASSIGN_OR_RETURN(const ListLoader::ReadResult read,
-                      co_await lists_.ReadLists(scope, task.lists, ticket, scan_list));
+                      co_await lists_.ReadLists(scope, lists.ids(), ticket, scan_list));
   if (!read.missing_ids.empty()) {
-    CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_list));
+    const auto scan_fetched_list = [&](size_t index, std::string_view list, std::string_view) {
+      for (const uint32_t i : lists.FindScanIndices(read.missing_ids[index])) {
+        scanners[i]->Scan(list);
+      }
+    };
+    CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_fetched_list));
   }
-  const auto select_results = [&](ShardTask& output) {
-    const TimePoint start_time = task.NeedsStatistics() ? Clock::now() : TimePoint();
-    scanner->Finish(output.result);
-    if (!task.NeedsStatistics()) return;
-    scanner->ComputeStatistics(task.lists, output.result, output.statistics);
-    selection_time = Clock::now() - start_time;
-  };
-  if (IsLongTask(task)) {
-    // A hedge may write the output of `task` meanwhile.
-    ShardTask output;
-    const auto select_output = [&] { select_results(output); };
-    CO_RETURN_IF_ERROR(
-        co_await offloader_.RunComputation(select_output, scope.priority, scope.deadline));
-    task.result = std::move(output.result);
-    task.statistics = std::move(output.statistics);
-  } else {
-    select_results(task);
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    ShardTask& task = *tasks[i];
+    const auto select_results = [&](ShardTask& output) {
+      const TimePoint start_time = task.NeedsStatistics() ? Clock::now() : TimePoint();
+      scanners[i]->Finish(task, output);
+      if (task.NeedsStatistics()) selection_time += Clock::now() - start_time;
+    };
+    if (IsLongTask(task)) {
+      // A hedge may write the output of `task` meanwhile.
+      ShardTask output;
+      const auto select_output = [&] { select_results(output); };
+      CO_RETURN_IF_ERROR(
+          co_await offloader_.RunComputation(select_output, scope.priority, scope.deadline));
+      task.result = std::move(output.result);
+      task.statistics = std::move(output.statistics);
+      task.tuples = std::move(output.tuples);
+    } else {
+      select_results(task);
+    }
+    scanners[i]->ReleaseEntries();
+    context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   }
-  scanner->ReleaseEntries();
-  context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   co_return read.cost;
 }
 

@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "index/query/query_plan.h"
-#include "index/scan/shard_scanner.h"
+#include "index/query/task_scanner.h"
 #include "serve/shard/computation_offloader.h"
 #include "serve/shard/list_loader.h"
 #include "serve/shard/scan_time_estimator.h"
@@ -33,10 +33,11 @@ class ShardSearcher {
   // Looks in this node's shards and its cache. The blocks of its shards are in the order of `ids`.
   GroupSet FindGroups(const ShardScope& scope, std::span<const GroupId> ids) const;
 
-  // In both, `query` is canonical. Scoring a task with a threshold selects its lists.
+  // `query` is canonical. Scoring a task with a threshold selects its lists.
   Task<absl::Status> ScoreGroups(ShardScope scope, std::span<const float> query, ShardTask& task);
-  Task<absl::StatusOr<ReadCost>> ScanLists(ShardScope scope, std::span<const float> query,
-                                           ShardTask& task, AdmissionTicket& ticket);
+  // Reads a list once, even if several of `tasks` have it.
+  Task<absl::StatusOr<ReadCost>> ScanLists(ShardScope scope, std::span<ShardTask* const> tasks,
+                                           AdmissionTicket& ticket);
 
  private:
   Task<absl::Status> FetchMissingGroups(ShardScope scope, GroupSet& groups);
@@ -46,7 +47,7 @@ class ShardSearcher {
   ListLoader lists_{context_};
   ComputationOffloader offloader_{context_.loop, context_.admission};
   WrittenRowSearcher written_rows_{context_.loop, offloader_};
-  ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
+  ObjectPool<TaskScanner> scanners_{/*max_idle_count=*/32};
   // By the bytes and the entries of a list, which successive versions of an index usually share,
   // and by ShardTask::estimates_errors.
   std::map<std::tuple<size_t, size_t, bool>, ScanTimeEstimator> scan_time_estimators_;

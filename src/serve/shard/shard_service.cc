@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/query/shared_lists.h"
 #include "serve/delta/delta_follower.h"
 #include "serve/shard/row_lookup.h"
 
@@ -60,61 +61,57 @@ ResponseTask SearchWrittenRows(ShardSearcher& searcher, ShardScope scope,
   }
   CO_ASSIGN_OR_RETURN(const RowSnapshot rows, scope.pinned.version->delta->delta().FindShardRows(
                                                   scope.shard, request.revision()));
-  std::vector<Neighbor> results;
+  WrittenRowResults results;
   CO_RETURN_IF_ERROR(
       co_await searcher.written_rows().SearchRows(scope, rows, request, filter, results));
   pb::ShardResponse response;
-  for (const auto& [distance, id] : results) {
+  for (const auto& [distance, id] : results.rows) {
     response.add_ids(id);
     response.add_distances(distance);
+    if (!results.tuples.empty()) response.mutable_attribute_tuples()->append(results.tuples.at(id));
   }
   co_return response;
 }
 
-ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod method,
-                     const pb::ShardRequest& request) {
-  const Codec& codec = scope.data().codec();
-  if (std::cmp_not_equal(request.query_size(), codec.dimension()) || request.limit() == 0) {
-    co_return absl::InvalidArgumentError(absl::StrFormat(
+// `input` is `request` or one of its `further_tasks`.
+absl::StatusOr<ShardTask> CreateTask(const Codec& codec, const pb::ShardRequest& request,
+                                     const auto& input, bool has_lists, const CodeFilter* filter) {
+  if (std::cmp_not_equal(input.query_size(), codec.dimension()) || input.limit() == 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
         "query has dimension %d and limit is %d; expected dimension %d and a positive limit",
-        request.query_size(), request.limit(), codec.dimension()));
+        input.query_size(), input.limit(), codec.dimension()));
   }
-  CO_ASSIGN_OR_RETURN(const auto filter, scope.pinned.CompileFilter(request.filter(), &request));
-  if (method == pb::NODE_METHOD_SEARCH_WRITTEN_ROWS) {
-    co_return co_await SearchWrittenRows(searcher, scope, request, filter.get());
+  for (const uint32_t column_index : request.attribute_columns()) {
+    if (std::cmp_less(column_index, codec.ToProto().attributes_size())) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("attribute_columns has the index %d; the version has %d attributes",
+                        column_index, codec.ToProto().attributes_size()));
   }
-  ShardTask task{.estimates_errors = request.estimates_errors(),
-                 .limit = request.limit(),
-                 .filter = filter.get()};
-  const ScoreThreshold threshold{request.max_score(), request.max_list_count()};
+  ShardTask task{.estimates_errors = input.estimates_errors(),
+                 .limit = input.limit(),
+                 .filter = filter,
+                 .vector = input.query(),
+                 .attribute_columns = request.attribute_columns()};
+  const ScoreThreshold threshold{input.max_score(), input.max_list_count()};
   if (threshold.max_list_count > 0) task.threshold = threshold;
-  pb::ShardResponse response;
-  if (method == pb::NODE_METHOD_SCAN_LISTS) {
-    task.lists = UnpackBlockIds<ListId>(request.block_ids());
+  if (has_lists) {
+    task.lists = UnpackBlockIds<ListId>(input.block_ids());
   } else {
-    task.groups = UnpackBlockIds<GroupId>(request.block_ids());
-    CO_RETURN_IF_ERROR(co_await searcher.ScoreGroups(scope, request.query(), task));
-    for (const ListId id : task.lists) response.add_list_ids(id.Pack());
+    task.groups = UnpackBlockIds<GroupId>(input.block_ids());
   }
-  if (method == pb::NODE_METHOD_SCORE_GROUPS) {
-    for (const ScoredList& list : task.candidates) {
-      response.add_ids(list.id.Pack());
-      response.add_distances(list.score);
-      response.add_primary_counts(list.primary_count);
-    }
-    for (const auto share : task.eligible_shares) response.add_eligible_shares(share);
-    co_return response;
-  }
+  return task;
+}
 
-  const size_t byte_count = task.lists.size() * codec.list_bytes();
-  AdmissionTicket ticket(searcher.context().admission, scope.priority, scope.deadline);
-  if (absl::Status status = co_await ticket.AdmitScan(byte_count); !status.ok()) {
-    searcher.context().counters.RecordEvent(Event::kShardRefusal);
-    co_return status;
+void WriteCandidates(const ShardTask& task, pb::ShardResponse& response) {
+  for (const ScoredList& list : task.candidates) {
+    response.add_ids(list.id.Pack());
+    response.add_distances(list.score);
+    response.add_primary_counts(list.primary_count);
   }
-  ticket.StartReading(byte_count);
-  CO_ASSIGN_OR_RETURN(const ReadCost cost,
-                      co_await searcher.ScanLists(scope, request.query(), task, ticket));
+  for (const auto share : task.eligible_shares) response.add_eligible_shares(share);
+}
+
+void WriteScanOutput(const ShardTask& task, pb::ShardResponse& response) {
   response.mutable_ids()->Assign(task.result.ids.begin(), task.result.ids.end());
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
@@ -124,6 +121,48 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
                                                 first_list_indices.end());
   response.mutable_measured_shares()->Assign(measured_shares.begin(), measured_shares.end());
   response.mutable_rejected_counts()->Assign(rejected_counts.begin(), rejected_counts.end());
+  if (!task.attribute_columns.empty()) response.set_attribute_tuples(task.tuples.bytes);
+}
+
+ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod method,
+                     const pb::ShardRequest& request) {
+  const Codec& codec = scope.data().codec();
+  CO_ASSIGN_OR_RETURN(const auto filter, scope.pinned.CompileFilter(request.filter(), &request));
+  const bool is_scan = method != pb::NODE_METHOD_SCORE_GROUPS;
+  std::vector<ShardTask> tasks;
+  CO_ASSIGN_OR_RETURN(
+      tasks.emplace_back(),
+      CreateTask(codec, request, request, method == pb::NODE_METHOD_SCAN_LISTS, filter.get()));
+  if (method == pb::NODE_METHOD_SEARCH_WRITTEN_ROWS) {
+    co_return co_await SearchWrittenRows(searcher, scope, request, filter.get());
+  }
+  pb::ShardResponse response;
+  std::vector<pb::ShardResponse*> outputs = {&response};
+  for (const pb::FurtherTask& input : request.further_tasks()) {
+    CO_ASSIGN_OR_RETURN(
+        tasks.emplace_back(),
+        CreateTask(codec, request, input, is_scan && input.max_list_count() == 0, filter.get()));
+    outputs.push_back(response.add_further_responses());
+  }
+  std::vector<ShardTask*> scans;
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    scans.push_back(&tasks[i]);
+    if (tasks[i].groups.empty()) continue;
+    CO_RETURN_IF_ERROR(co_await searcher.ScoreGroups(scope, tasks[i].vector, tasks[i]));
+    for (const ListId id : tasks[i].lists) outputs[i]->add_list_ids(id.Pack());
+    if (!is_scan) WriteCandidates(tasks[i], *outputs[i]);
+  }
+  if (!is_scan) co_return response;
+
+  const size_t byte_count = SharedLists(scans).ids().size() * codec.list_bytes();
+  AdmissionTicket ticket(searcher.context().admission, scope.priority, scope.deadline);
+  if (absl::Status status = co_await ticket.AdmitScan(byte_count); !status.ok()) {
+    searcher.context().counters.RecordEvent(Event::kShardRefusal);
+    co_return status;
+  }
+  ticket.StartReading(byte_count);
+  CO_ASSIGN_OR_RETURN(const ReadCost cost, co_await searcher.ScanLists(scope, scans, ticket));
+  for (size_t i = 0; i < tasks.size(); ++i) WriteScanOutput(tasks[i], *outputs[i]);
   response.set_drive_reads(cost.read_count);
   response.set_drive_bytes_read(cost.byte_count);
   co_return response;

@@ -3,6 +3,11 @@
 #include <algorithm>
 #include <chrono>
 
+#include <absl/log/check.h>
+
+#include "index/attributes/attribute_tuple.h"
+#include "serve/delta/version_delta.h"
+
 namespace flashvec {
 namespace {
 
@@ -10,12 +15,34 @@ namespace {
 constexpr Duration kMaxInlineTime = std::chrono::milliseconds(2);
 constexpr Duration kSliceTime = std::chrono::milliseconds(5);
 
+// Has the `attribute_columns` of `request` at its revision.
+std::string CreateTuple(const WrittenRow& row, const pb::ShardRequest& request,
+                        std::span<const ColumnUpdates> updates) {
+  std::string tuple;
+  for (const uint32_t column_index : request.attribute_columns()) {
+    std::string_view keys = row.GetTuple();
+    for (uint32_t i = 0; i < column_index; ++i) ConsumeKey(keys);
+    const auto updated_key =
+        FindUpdatedKey(updates, column_index, row.id, row.revision, request.revision());
+    CHECK_OK(AppendKey(updated_key.value_or(ConsumeKey(keys)), tuple));
+  }
+  return tuple;
+}
+
 }  // namespace
+
+std::optional<std::string_view> FindUpdatedKey(std::span<const ColumnUpdates> updates,
+                                               uint32_t column_index, uint64_t id,
+                                               uint64_t after_revision, uint64_t revision) {
+  if (column_index >= updates.size() || updates[column_index].IsEmpty()) return std::nullopt;
+  const ColumnUpdates& column = updates[column_index];
+  return column.FindKey(column.latest_updates().FindValue(id), after_revision, revision);
+}
 
 Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSnapshot& rows,
                                                   const pb::ShardRequest& request,
                                                   const CodeFilter* filter,
-                                                  std::vector<Neighbor>& results) {
+                                                  WrittenRowResults& results) {
   const auto is_eligible = [&request, filter](const WrittenRow& row) {
     return (filter == nullptr || filter->MatchesWrittenRow(row.id, row.GetTuple(), row.revision)) &&
            !std::ranges::binary_search(request.exclude_ids(), row.id);
@@ -45,7 +72,11 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
     CO_RETURN_IF_ERROR(
         co_await offloader_.RunComputation(search_slice, scope.priority, scope.deadline));
   }
-  search->AppendResults(results);
+  search->VisitResults([&](float distance, const WrittenRow& row) {
+    results.rows.push_back({distance, row.id});
+    if (request.attribute_columns().empty()) return;
+    results.tuples[row.id] = CreateTuple(row, request, scope.pinned.delta->updates);
+  });
   co_return absl::OkStatus();
 }
 

@@ -1,14 +1,22 @@
 #pragma once
 
-#include <vector>
+#include <optional>
+#include <span>
+#include <string_view>
 
 #include "flashvec/internal/peer.pb.h"
 #include "index/delta/row_search.h"
+#include "index/query/query_plan.h"
 #include "serve/peers/shard_scope.h"
 #include "serve/shard/computation_offloader.h"
 #include "util/object_pool.h"
 
 namespace flashvec {
+
+// Returns the id's last key after `after_revision` and up to `revision`. `updates` is by attribute.
+std::optional<std::string_view> FindUpdatedKey(std::span<const ColumnUpdates> updates,
+                                               uint32_t column_index, uint64_t id,
+                                               uint64_t after_revision, uint64_t revision);
 
 // Searches the written rows that this node holds, for its own queries and for other nodes'. Not
 // thread-safe.
@@ -21,7 +29,7 @@ class WrittenRowSearcher {
   // order. `filter` is null or the request's.
   Task<absl::Status> SearchRows(ShardScope scope, const RowSnapshot& rows,
                                 const pb::ShardRequest& request, const CodeFilter* filter,
-                                std::vector<Neighbor>& results);
+                                WrittenRowResults& results);
 
  private:
   EventLoop& loop_;

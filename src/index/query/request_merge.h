@@ -1,0 +1,52 @@
+// Combines the results of a request's vectors into its answer, and applies its group cap.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "index/scan/merge.h"
+
+namespace flashvec {
+
+struct VectorResults {
+  const MergedResult* results = nullptr;
+  // Adding it makes the distances of `results` comparable with those of other vectors.
+  double distance_offset = 0;
+
+  // The output. The *depth* is the number of `results` up to the last row of the answer, including
+  // capped rows and those that are nearer to another vector.
+  size_t depth = 0;
+  // The rows of the answer that have their distance from this vector.
+  size_t answer_count = 0;
+};
+
+struct GroupCap {
+  // 0 for no cap.
+  size_t max_row_count = 0;
+  // Returns the group of an id. The empty key has no cap.
+  absl::FunctionRef<std::string_view(uint64_t)> get_group_key;
+};
+
+struct RequestAnswer {
+  // At most k distinct ids in (distance, id) order.
+  std::vector<uint64_t> ids;
+  std::vector<float> distances;
+  // The rows before the last one that the cap has removed.
+  size_t capped_count = 0;
+  // The unrounded distance of the k-th row, or infinity if there is none.
+  double radius = 0;
+};
+
+// Overwrites `answer` and the outputs of `vectors`. The distance of an id is its smallest.
+void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupCap& cap,
+                        RequestAnswer& answer);
+
+// Sorts the `ids` whose ascending `distances` are equal, as some become by rounding.
+void SortTiedIds(std::span<const float> distances, std::span<uint64_t> ids);
+
+}  // namespace flashvec

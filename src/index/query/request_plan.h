@@ -1,0 +1,105 @@
+// The logic of a request with several vectors or a group cap, without I/O.
+// See journal/request-plan.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <ranges>
+#include <span>
+#include <vector>
+
+#include "index/query/query_plan.h"
+#include "index/query/request_merge.h"
+#include "index/query/result_attributes.h"
+
+namespace flashvec {
+
+// The results of a scan this deep fit in one message with their group keys.
+inline constexpr size_t kMaxCappedDepth = 250'000;
+
+struct RequestSpec {
+  // Its `vector` holds `vector_count` vectors, one after another.
+  QuerySpec query;
+  size_t vector_count = 1;
+  // If positive, the answer has only rows that are among this many nearest of some vector.
+  size_t k_per_vector = 0;
+  // If positive, the most rows with one value of the first of QuerySpec::attribute_columns.
+  size_t max_per_group = 0;
+};
+
+// Runs one QueryPlan for each vector, and is used like one. Their steps run together, so one batch
+// has the scans of all vectors, and a list that several of them need can be read once.
+//
+// The answer reaches some depth among the nearest rows of each vector; see VectorResults. It keeps
+// the recall promise if each plan has that depth as its k. The first batch shows the depths, and a
+// second one reads the lists that they add. A request with one vector and no cap is just its plan.
+//
+// Not thread-safe. It keeps its buffers, and must not be moved between Start and its last step.
+class RequestPlan {
+ public:
+  using Step = QueryPlan::Step;
+
+  // Everything that `routing` and `request` point to must stay alive until the last call.
+  void Start(const RoutingData& routing, RequestSpec request);
+
+  // Never kAwaitDepth.
+  Step step() const { return step_; }
+  // The tasks of the plans at step(). The pointers are valid until Advance.
+  std::span<ShardTask* const> tasks() const { return pending_tasks_; }
+  // The plans at step(), in the order of their vectors.
+  std::span<QueryPlan* const> active_plans() const { return active_plans_; }
+  void Advance();
+  const QueryPlan& GetVectorPlan(size_t vector_index) const { return *plans_[vector_index]; }
+  // Whether the answer is not simply that of the only plan.
+  bool MergesResults() const { return request_.vector_count > 1 || request_.max_per_group > 0; }
+
+  // The rest is valid once the plan is done.
+  std::span<const uint64_t> GetIds() const;
+  std::span<const float> GetDistances() const;
+  const ResultAttributes& attributes() const { return attributes_; }
+  // Whether the answer is incomplete, because it needs more than kMaxCappedDepth rows of a vector.
+  bool exceeds_depth_limit() const { return exceeds_depth_limit_; }
+  // See QueryPlan.
+  bool IsBelowTarget() const;
+  double EstimateRecall() const;
+  // The most removed ids before the last result of one vector.
+  size_t CountRemovedIds() const;
+  // Counts a list once for each vector that scans it.
+  size_t CountScannedLists() const;
+  size_t scan_step_count() const { return scan_step_count_; }
+
+ private:
+  auto GetPlans() const {
+    return std::span(plans_).first(request_.vector_count) |
+           std::views::transform([](const auto& plan) -> QueryPlan& { return *plan; });
+  }
+  bool HasUnknownDepths() const { return MergesResults() && request_.k_per_vector == 0; }
+  // The results that a vector's scans must yield while its plan has `k`.
+  size_t GetCandidateCount(size_t k) const;
+
+  // Enters the earliest step of any plan.
+  void EnterNextStep();
+  void MergeResults();
+  // Lets the plans continue from kAwaitDepth.
+  void ResumePlans();
+  bool AreDepthsCovered() const;
+  size_t PredictDepth(size_t vector_index) const;
+
+  RequestSpec request_;
+  double recall_target_ = 0;
+  Eligibility eligibility_;
+  // At least one for each vector.
+  std::vector<std::unique_ptr<QueryPlan>> plans_;
+  std::vector<VectorResults> vector_results_;
+  ResultAttributes attributes_;
+  RequestAnswer answer_;
+
+  Step step_ = Step::kDone;
+  std::vector<QueryPlan*> active_plans_;
+  std::vector<ShardTask*> pending_tasks_;
+  size_t scan_step_count_ = 0;
+  bool exceeds_depth_limit_ = false;
+};
+
+}  // namespace flashvec

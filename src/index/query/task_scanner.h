@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+
+#include "index/query/shard_task.h"
+#include "index/scan/shard_scanner.h"
+#include "index/scan/tuple_collector.h"
+
+namespace flashvec {
+
+// Computes all outputs of a scan task. It is used like a ShardScanner.
+class TaskScanner {
+ public:
+  void Reset(const Codec& codec, const ShardTask& task) {
+    scanner_.Reset(codec, task.vector, task.limit, task.filter, task.estimates_errors);
+    collector_.Reset(codec, task.attribute_columns);
+  }
+
+  void Scan(std::span<const char> list, std::span<const char> next_data = {}) {
+    scanner_.Scan(list, next_data);
+    collector_.AddList(list);
+  }
+
+  // Sets the outputs of `output`, which may be `task`.
+  void Finish(const ShardTask& task, ShardTask& output) {
+    scanner_.Finish(output.result);
+    if (task.NeedsStatistics()) {
+      scanner_.ComputeStatistics(task.lists, output.result, output.statistics);
+    }
+    collector_.CollectTuples(output.result.ids, output.tuples);
+  }
+
+  void ReleaseEntries() {
+    scanner_.ReleaseEntries();
+    collector_.ReleaseLists();
+  }
+
+ private:
+  ShardScanner scanner_;
+  TupleCollector collector_;
+};
+
+}  // namespace flashvec

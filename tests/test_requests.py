@@ -1,0 +1,202 @@
+"""Seeded random requests with several vectors, caps, filters and exclusions, against an oracle."""
+
+import asyncio
+import collections
+
+import numpy as np
+import pytest
+
+import flashvec
+from harness import generate_dataset, search_exactly
+from harness.filters import find_eligible_rows
+from harness.recall import assert_promise_holds
+from harness.written_index import WrittenIndex
+
+ROW_COUNT = 20_000
+MAX_K = 400
+NODE_NAMES = ["node0", "node1", "node2", "node3"]
+FILTERS = [None, None, {"price": {"$lt": 50}}, {"topic": {"$nin": [0, 1, 2]}, "is_active": True}]
+
+
+@pytest.fixture(scope="module")
+def dataset(tmp_path_factory):
+    return generate_dataset(tmp_path_factory.mktemp("data"), 2 * ROW_COUNT, query_count=500)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    # Neither a recalibration nor a compaction may change the version.
+    settings = {"node.queries_per_recall_audit": 0, "controller.auto_compaction": False}
+    return start_module_cluster(
+        nodes=len(NODE_NAMES), drive_profile="unlimited", list_cache_mb=0, settings=settings
+    )
+
+
+def draw_attributes(dataset, vectors, rng):
+    """A topic is a region of the space. Its creators have skewed sizes, and a tenth are null."""
+    topics = search_exactly(dataset.base[:40], vectors, 1)[0][:, 0].tolist()
+    creators = [f"{topic}-{int(40 * rng.random() ** 2)}" for topic in topics]
+    return {
+        "topic": topics,
+        "creator": [None if rng.random() < 0.1 else creator for creator in creators],
+        "price": rng.integers(100, size=len(topics)).tolist(),
+        "is_active": (rng.random(len(topics)) < 0.8).tolist(),
+    }
+
+
+def build_index(cluster, name, dataset, metric, row_count=ROW_COUNT, **options):
+    """Each node holds half of the shards."""
+    vectors = dataset.base[:row_count]
+    attributes = draw_attributes(dataset, vectors, np.random.default_rng(1))
+    options = {"k_range": f"1:{MAX_K}", "max_excluded_ids": 100, "shard_overlap": 1} | options
+    options |= {"queries": dataset.learn_path, "partition_vectors": row_count // 10}
+    return WrittenIndex(cluster, name, vectors, attributes, metric, **options)
+
+
+@pytest.fixture(scope="module")
+def index(cluster, dataset):
+    return build_index(cluster, "items", dataset, "ip")
+
+
+class Oracle:
+    """Answers requests exactly from the present rows of a WrittenIndex."""
+
+    def __init__(self, index):
+        self.metric = index.metric
+        self.ids = np.array(sorted(index.rows))
+        self.rows = [index.rows[row_id] for row_id in self.ids.tolist()]
+        self.vectors = np.array([row["vector"] for row in self.rows])
+        self.matches = {}
+
+    def search(self, query, k, **options):
+        conditions = options.get("filter") or {}
+        if str(conditions) not in self.matches:
+            self.matches[str(conditions)] = find_eligible_rows(self.rows, conditions)
+        rows = self.matches[str(conditions)]
+        rows = rows[~np.isin(self.ids[rows], options.get("exclude_ids", []))]
+        depth = options.get("k_per_vector") or (len(rows) if "group_by" in options else k)
+        nearest, distances = search_exactly(self.vectors[rows], query, depth, self.metric)
+        ranking = rows[nearest.ravel()[np.argsort(distances.ravel())]]
+        group_sizes = collections.Counter()
+        answer = []
+        for row in dict.fromkeys(ranking.tolist()):
+            group = self.rows[row].get(options.get("group_by"))
+            group_sizes[group] += 1
+            if group is None or group_sizes[group] <= options["max_per_group"]:
+                answer.append(self.ids[row])
+            if len(answer) == k:
+                break
+        return np.array(answer), set(self.ids[rows].tolist())
+
+
+def draw_request(kind, queries, oracle, rng):
+    vector_count = 1 if kind == "cap" else rng.choice([2, 5, 12, 32])
+    query = queries[rng.choice(len(queries), vector_count)]
+    if rng.random() < 0.25:
+        query = query[0] + 0.2 * query
+    options = {"filter": FILTERS[rng.integers(len(FILTERS))]}
+    if rng.random() < 0.5:
+        options["exclude_ids"] = rng.choice(oracle.search(query, 300)[0], 50)
+    if "cap" in kind:
+        options["group_by"] = rng.choice(["creator", "price"]).item()
+        options["max_per_group"] = int(rng.choice([1, 3, 10]))
+    if "per_vector" in kind:
+        options["k_per_vector"] = int(rng.integers(10, 100))
+    return query, int(rng.integers(40, MAX_K + 1)), options
+
+
+def check_random_requests(cluster, index, queries, kind, request_count=60):
+    rng = np.random.default_rng(2)
+    oracle = Oracle(index)
+    clients = [cluster.connect(node_name) for node_name in NODE_NAMES]
+    recalls = []
+    for _ in range(request_count):
+        query, k, options = draw_request(kind, queries, oracle, rng)
+        expected_ids, eligible_ids = oracle.search(query, k, **options)
+        options["return_attributes"] = ["price", "creator"]
+        result, *other_results = (
+            index.search([query], k, client, **options)[0] for client in clients
+        )
+        ids = result.ids.tolist()
+        for other in other_results:
+            assert other.ids.tolist() == ids
+            assert np.array_equal(other.distances, result.distances)
+        assert len(set(ids) & eligible_ids) == len(ids) <= k
+        assert "k_per_vector" in options or len(ids) == len(expected_ids)
+        assert np.all(np.diff(result.distances) >= 0)
+        for name, values in result.attributes.items():
+            assert values.tolist() == [index.rows[row_id][name] for row_id in ids]
+        if "group_by" in options:
+            group_sizes = collections.Counter(result.attributes[options["group_by"]].tolist())
+            del group_sizes[None]
+            assert max(group_sizes.values()) <= options["max_per_group"]
+        recalls.append(np.isin(expected_ids, ids).mean())
+    assert_promise_holds(np.array(recalls), MAX_K)
+
+
+KINDS = ["minimum", "per_vector", "cap", "minimum_cap", "per_vector_cap"]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_random_requests_keep_the_promise(cluster, index, dataset, kind):
+    check_random_requests(cluster, index, dataset.queries, kind)
+
+
+@pytest.mark.parametrize(("metric", "upsert_count"), [("l2", 3000), ("cosine", ROW_COUNT)])
+def test_random_requests_see_writes(cluster, dataset, metric, upsert_count):
+    """The larger count exceeds the written rows that every node holds."""
+    index = build_index(cluster, metric, dataset, metric)
+    rng = np.random.default_rng(3)
+    vectors = dataset.base[ROW_COUNT:][:upsert_count]
+    ids = rng.choice(4 * ROW_COUNT, upsert_count, replace=False).tolist()
+    index.update(ids[:500], {"creator": ["replaced"] * 500})
+    index.upsert(ids, vectors, draw_attributes(dataset, vectors, rng))
+    index.delete(rng.choice(4 * ROW_COUNT, 2000, replace=False).tolist())
+    updated_ids = rng.choice(4 * ROW_COUNT, 9000, replace=False).tolist()
+    index.update(updated_ids, {"creator": [None, "new", "0-0"] * 3000})
+    for kind in KINDS:
+        check_random_requests(cluster, index, dataset.queries, kind, request_count=25)
+
+
+def test_a_cap_that_leaves_fewer_than_k_rows_returns_them_all(index, dataset):
+    for group_by, conditions, group_count in [
+        ("is_active", None, 2),
+        ("topic", None, 40),
+        ("topic", {"topic": {"$lt": 5}}, 5),
+        ("topic", {"topic": -1}, 0),
+    ]:
+        options = {"group_by": group_by, "max_per_group": 1, "filter": conditions}
+        for query in (dataset.queries[0], dataset.queries[:3]):
+            (result,) = index.search([query], 100, allow_below_target=True, **options)
+            groups = [index.rows[row_id][group_by] for row_id in result.ids.tolist()]
+            assert len(groups) == len(set(groups)) == group_count
+
+
+def test_the_async_client_sends_the_same_request(cluster, index, dataset):
+    options = {"group_by": "creator", "max_per_group": 2, "k_per_vector": 50, "timeout": 60}
+
+    async def search():
+        async with flashvec.AsyncClient.from_config(cluster.config_path) as client:
+            return await client.search("items", dataset.queries[:4], 100, **options)
+
+    expected = index.client.search("items", dataset.queries[:4], 100, **options)
+    assert np.array_equal(asyncio.run(search()).ids, expected.ids)
+
+
+@pytest.mark.parametrize(
+    ("shape", "options", "message"),
+    [
+        ((33, 32), {}, "vector_count from 1 to 32"),
+        ((0, 32), {}, "vector_count from 1 to 32"),
+        ((2, 16), {}, "query has dimension 16"),
+        ((32,), {"group_by": "creator"}, "needs both group_by and"),
+        ((32,), {"max_per_group": 3}, "needs both group_by and"),
+        ((32,), {"group_by": "creator", "max_per_group": 0}, "max_per_group is 0"),
+        ((32,), {"group_by": "color", "max_per_group": 3}, 'group_by names the attribute "color"'),
+        ((2, 32), {"k_per_vector": MAX_K + 1}, "k_per_vector is 401"),
+        ((32,), {"return_attributes": ["price", "price"]}, "twice"),
+    ],
+)
+def test_invalid_requests_are_refused(index, shape, options, message):
+    with pytest.raises(flashvec.InvalidArgumentError, match=message):
+        index.client.search("items", np.ones(shape), 100, **options)
