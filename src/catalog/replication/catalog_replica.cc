@@ -20,21 +20,6 @@ constexpr Duration kLeaderSyncInterval = kSyncInterval / 2;
 // Keeps the connections between nodes open.
 constexpr Duration kIdleSyncInterval = std::chrono::seconds(15);
 
-using VersionMap = google::protobuf::Map<std::string, pb::RecordVersion>;
-
-void EncodeVersion(const CatalogVersion& version, VersionMap& output) {
-  for (const auto& [name, record] : version) {
-    output[name].set_term(record.term);
-    output[name].set_change_count(record.change_count);
-  }
-}
-
-CatalogVersion DecodeVersion(const VersionMap& input) {
-  CatalogVersion version;
-  for (const auto& [name, record] : input) version[name] = GetRecordVersion(record);
-  return version;
-}
-
 bool IsEmpty(const CatalogRecords& records) {
   return records.cluster->term() == 0 && records.indexes.empty();
 }
@@ -62,9 +47,14 @@ CatalogReplica::CatalogReplica(std::string node_id, uint64_t incarnation,
       start_time_(now),
       succession_(std::move(succession)),
       records_(disk_copy.value_or(CatalogRecords())),
-      version_(GetCatalogVersion(records_)),
       cluster_id_(GetClusterId(records_)) {
+  UpdateVersion();
   UpdateEstablishment(now);
+}
+
+void CatalogReplica::UpdateVersion() {
+  version_ = SharedVersion::Create(GetCatalogVersion(records_));
+  decoder_.AddVersion(version_);
 }
 
 const PeerReport& CatalogReplica::GetPeerReport(const std::string& node_id) const {
@@ -159,8 +149,8 @@ absl::Status CatalogReplica::CheckSameCluster(std::string_view source, uint64_t 
   const auto can_follow = [](const CatalogVersion& later, const CatalogVersion& earlier) {
     return later.size() == 1 || CoversVersion(later, earlier);
   };
-  if (cluster_id == 0 && can_follow(version_, version)) return absl::OkStatus();
-  if (cluster_id_ == 0 && can_follow(version, version_)) return absl::OkStatus();
+  if (cluster_id == 0 && can_follow(*version_, version)) return absl::OkStatus();
+  if (cluster_id_ == 0 && can_follow(version, *version_)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrCat(source, " belongs to ", DescribeCluster(cluster_id), ", but the catalog from ",
                    has_disk_copy_ ? "node.state_directory" : "etcd.endpoints", " belongs to ",
@@ -172,12 +162,12 @@ absl::Status CatalogReplica::CheckStoreCluster() const {
   return CheckSameCluster("store.uri", store_cluster_id_, {});
 }
 
-absl::Status CatalogReplica::CheckSender(const pb::SyncMessage& message, LeaseTime now) const {
+absl::Status CatalogReplica::CheckSender(const pb::SyncMessage& message,
+                                         const CatalogVersion& version, LeaseTime now) const {
   // A node that can never be established must not become a member.
   if (!is_established()) RETURN_IF_ERROR(CheckStoreCluster());
   const uint64_t cluster_id = message.cluster_id();
-  RETURN_IF_ERROR(
-      CheckSameCluster("the sender", cluster_id, DecodeVersion(message.known_versions())));
+  RETURN_IF_ERROR(CheckSameCluster("the sender", cluster_id, version));
   if (cluster_id == 0 || cluster_id_ != 0 || cluster_id == store_cluster_id_ ||
       message.node_id() == kLeaderId) {
     return absl::OkStatus();
@@ -197,7 +187,7 @@ void CatalogReplica::Merge(const CatalogRecords& records, uint64_t cluster_id) {
     store_status_ = absl::OkStatus();
   }
   if (!MergeRecords(records, records_)) return;
-  version_ = GetCatalogVersion(records_);
+  UpdateVersion();
   ++generation_;
   UpdateSuccession();
 }
@@ -241,7 +231,8 @@ absl::Status CatalogReplica::MergeStoredCatalog(const StoredCatalog& catalog) {
   return absl::OkStatus();
 }
 
-pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const {
+pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation,
+                                              uint64_t receiver_digest, LeaseTime now) const {
   pb::SyncMessage message;
   message.set_node_id(node_id_);
   message.set_cluster_id(cluster_id_);
@@ -257,16 +248,19 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
   message.set_grants_lease(
       is_established() &&
       (!is_leader() || (HasOwnTerm() && now < confirmation_time_ + kLeaderGrantPeriod)));
-  EncodeVersion(version_, *message.mutable_known_versions());
-  EncodeVersion(applied_version_, *message.mutable_applied_versions());
-  EncodeVersion(unsaved_version_, *message.mutable_unsaved_versions());
+  message.set_known_digest(
+      EncodeVersion(version_, receiver_digest, *message.mutable_known_versions()));
+  message.set_applied_digest(
+      EncodeVersion(applied_version_, receiver_digest, *message.mutable_applied_versions()));
+  EncodeVersion(SharedVersion::Create(unsaved_version_), /*receiver_digest=*/0,
+                *message.mutable_unsaved_versions());
   const NodeIdSet silent_members = ListMembersExcept(*records_.cluster, [&](const std::string& id) {
     return id == node_id_ || !IsSilent(id, now);
   });
   message.mutable_silent_members()->Assign(silent_members.begin(), silent_members.end());
   if (!is_leader() || !HasOwnTerm()) return message;
   for (const auto& [id, peer] : peers_) {
-    if (FindRecordVersion(peer.applied_version, kClusterRecordName).term == etcd_term_) {
+    if (FindRecordVersion(*peer.applied_version, kClusterRecordName).term == etcd_term_) {
       message.add_term_incarnations(peer.incarnation);
     }
   }
@@ -275,14 +269,15 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
 
 pb::SyncMessage CatalogReplica::CreateRequest(const std::string& node_id, uint64_t incarnation,
                                               LeaseTime now) {
-  pb::SyncMessage request = CreateMessage(incarnation, now);
   PeerReport& peer = peers_[node_id];
-  if (peer.incarnation != incarnation) return request;
+  if (peer.incarnation != incarnation)
+    return CreateMessage(incarnation, /*receiver_digest=*/0, now);
+  pb::SyncMessage request = CreateMessage(incarnation, std::exchange(peer.known_digest, 0), now);
   request.set_echoed_time_ns(peer.send_time_ns);
   // Nodes only pull, or each would send every change to all others. Pushing once per report keeps
   // records that exceed the size limit of a request from failing every later request.
   if (is_leader() && HasOwnTerm() && peer.known_version) {
-    *request.mutable_records() = EncodeRecords(records_, *peer.known_version);
+    *request.mutable_records() = EncodeRecords(records_, **peer.known_version);
     peer.known_version.reset();
   }
   return request;
@@ -290,9 +285,12 @@ pb::SyncMessage CatalogReplica::CreateRequest(const std::string& node_id, uint64
 
 pb::SyncMessage CatalogReplica::CreateResponse(const pb::SyncMessage& request,
                                                LeaseTime now) const {
-  pb::SyncMessage response = CreateMessage(request.incarnation(), now);
+  pb::SyncMessage response = CreateMessage(request.incarnation(), request.known_digest(), now);
   response.set_echoed_time_ns(request.send_time_ns());
-  *response.mutable_records() = EncodeRecords(records_, DecodeVersion(request.known_versions()));
+  if (request.known_digest() == version_.digest) return response;
+  const auto known_version =
+      decoder_.DecodeVersion(request.known_versions(), request.known_digest());
+  *response.mutable_records() = EncodeRecords(records_, *known_version.value_or(SharedVersion()));
   return response;
 }
 
@@ -300,8 +298,9 @@ pb::SyncMessage CatalogReplica::CreateResponse(const pb::SyncMessage& request,
 // may lead another etcd that was restored from this cluster's snapshot, so it is answered and has
 // no effect. The nodes of such a copy have other incarnations.
 bool CatalogReplica::HasTrustedTerm(const pb::SyncMessage& leader_message) const {
+  const VersionMap& versions = leader_message.known_versions();
   const uint64_t term =
-      FindRecordVersion(DecodeVersion(leader_message.known_versions()), kClusterRecordName).term;
+      versions.contains(kClusterRecordName) ? versions.at(kClusterRecordName).term() : 0;
   const auto is_registered = [this](uint64_t incarnation) {
     return registered_incarnations_.contains(incarnation);
   };
@@ -315,16 +314,23 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
     return absl::FailedPreconditionError("receiver_incarnation is that of another process");
   }
   const CatalogRecords records = DecodeRecords(message.records());
-  RETURN_IF_ERROR(CheckSender(message, now));
+  auto known_version = decoder_.DecodeVersion(message.known_versions(), message.known_digest());
+  auto applied_version =
+      decoder_.DecodeVersion(message.applied_versions(), message.applied_digest());
+  if (!known_version || !applied_version) {
+    return absl::FailedPreconditionError("known_digest or applied_digest is of an unknown version");
+  }
+  RETURN_IF_ERROR(CheckSender(message, **known_version, now));
   if (message.node_id() == kLeaderId && !HasTrustedTerm(message)) return absl::OkStatus();
   Merge(records, IsEmpty(records) ? 0 : message.cluster_id());
   PeerReport& peer = peers_[message.node_id()];
   if (std::exchange(peer.incarnation, message.incarnation()) != message.incarnation()) {
     peer.known_version.reset();
-    peer.applied_version.clear();
+    peer.applied_version = {};
     peer.unsaved_version.clear();
   }
   UpdateUnregisteredPeer(message);
+  peer.known_digest = message.known_digest();
   peer.role = message.role();
   peer.member_incarnation = message.member_incarnation();
   peer.send_time_ns = message.send_time_ns();
@@ -336,12 +342,12 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   if (!message.has_echoed_time_ns()) return absl::OkStatus();
 
   peer.echoed_time = LeaseTime(Duration(message.echoed_time_ns()));
-  peer.known_version = DecodeVersion(message.known_versions());
-  peer.applied_version = DecodeVersion(message.applied_versions());
-  peer.unsaved_version = DecodeVersion(message.unsaved_versions());
+  peer.known_version = std::move(known_version);
+  peer.applied_version = *std::move(applied_version);
+  peer.unsaved_version = DecodeEntries(message.unsaved_versions());
   peer.silent_members = {message.silent_members().begin(), message.silent_members().end()};
   peer.has_granted_to_unnamed_process = message.has_granted_to_unnamed_process();
-  if (!CoversVersion(version_, *peer.known_version)) return absl::OkStatus();
+  if (!CoversVersion(*version_, **peer.known_version)) return absl::OkStatus();
 
   peer.was_read = true;
   if (!IsPeerUnfenced(message.node_id(), *records_.cluster)) {
@@ -362,7 +368,7 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
 
 Duration CatalogReplica::GetSyncInterval(const std::string& node_id, LeaseTime now) const {
   if (is_leader()) {
-    const bool has_applied = CoversVersion(GetPeerReport(node_id).applied_version, version_);
+    const bool has_applied = CoversVersion(*GetPeerReport(node_id).applied_version, *version_);
     return has_applied ? kLeaderSyncInterval : Duration::zero();
   }
   if (ComputeLeaseExpiry() < now + kLeaseDuration / 2) return Duration::zero();
@@ -422,7 +428,7 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
   if (has_granted(kLeaderId)) return "";
   if (!has_read_etcd_) return "etcd has not answered";
   for (const StoredCatalog::CorruptObject& object : corrupt_objects_) {
-    if (CoversVersion(version_, object.version)) continue;
+    if (CoversVersion(*version_, object.version)) continue;
     return absl::StrCat("the object ", object.key,
                         " is corrupt, and neither etcd nor a reachable node has its contents");
   }
@@ -488,13 +494,14 @@ LeaseTime CatalogReplica::ComputeLeaseExpiry() const {
   };
   // With one or two members, every write quorum includes this node.
   if (has_quorum_since(LeaseTime::max())) return LeaseTime::max();
-  LeaseTime grant_time = GetLeaderGrantTime();
+  std::vector<LeaseTime> grant_times = {GetLeaderGrantTime()};
   for (const auto& [id, peer] : peers_) {
-    if (peer.grant_time > grant_time && has_quorum_since(peer.grant_time)) {
-      grant_time = peer.grant_time;
-    }
+    if (peer.grant_time > grant_times.front()) grant_times.push_back(peer.grant_time);
   }
-  return grant_time + kLeaseDuration;
+  std::ranges::sort(grant_times);
+  const auto first_without_quorum =
+      std::partition_point(grant_times.begin() + 1, grant_times.end(), has_quorum_since);
+  return *std::prev(first_without_quorum) + kLeaseDuration;
 }
 
 bool CatalogReplica::IsNewCluster() const {

@@ -20,6 +20,7 @@
 #include "catalog/replication/lease_clock.h"
 #include "catalog/replication/membership.h"
 #include "catalog/replication/process_succession.h"
+#include "catalog/replication/version_codec.h"
 
 namespace flashvec {
 
@@ -55,8 +56,10 @@ struct PeerReport {
   std::optional<uint64_t> fenced_read_incarnation;
   bool has_disk_copy = false;
   // Empty once a request has carried the records that the peer lacked.
-  std::optional<CatalogVersion> known_version;
-  CatalogVersion applied_version;
+  std::optional<SharedVersion> known_version;
+  // SyncMessage.known_digest; 0 once a request has relied on it, in case the peer refuses that.
+  uint64_t known_digest = 0;
+  SharedVersion applied_version;
   CatalogVersion unsaved_version;
   NodeIdSet silent_members;
   bool has_granted_to_unnamed_process = false;
@@ -78,7 +81,7 @@ class CatalogReplica {
   uint64_t cluster_id() const { return cluster_id_; }
   // The newest version of each record that any source has shown.
   const CatalogRecords& records() const { return records_; }
-  const CatalogVersion& version() const { return version_; }
+  const CatalogVersion& version() const { return *version_; }
   // Increases whenever `records` changes.
   uint64_t generation() const { return generation_; }
   const PeerReport& GetPeerReport(const std::string& node_id) const;
@@ -120,8 +123,8 @@ class CatalogReplica {
 
   pb::SyncMessage CreateRequest(const std::string& node_id, uint64_t incarnation, LeaseTime now);
   pb::SyncMessage CreateResponse(const pb::SyncMessage& request, LeaseTime now) const;
-  // Takes a request or a response. Returns FAILED_PRECONDITION if it is for another process or from
-  // another cluster.
+  // Takes a request or a response. Returns FAILED_PRECONDITION if it is for another process, is
+  // from another cluster, or has only the digest of a version that this replica has forgotten.
   absl::Status ReceiveMessage(const pb::SyncMessage& message, LeaseTime now);
   // The time between two requests to `node_id`; zero if the next is needed as soon as possible.
   Duration GetSyncInterval(const std::string& node_id, LeaseTime now) const;
@@ -151,7 +154,7 @@ class CatalogReplica {
   LeaseTime ComputeLeaseExpiry() const;
   // For nodes: `version` is on the disk, and no query starts without it.
   void MarkApplied(CatalogVersion version) {
-    applied_version_ = std::move(version);
+    applied_version_ = SharedVersion::Create(std::move(version));
     unsaved_version_.clear();
   }
   // For nodes: no query starts without `version`, but it could not be written to the disk.
@@ -170,6 +173,7 @@ class CatalogReplica {
   pb::ClusterRecord GetRemainingCluster() const;
 
  private:
+  void UpdateVersion();
   void UpdateSuccession();
   bool IsUnfenced() const;
   LeaseTime GetLeaderGrantTime() const;
@@ -184,9 +188,11 @@ class CatalogReplica {
   absl::Status CheckStoreCluster() const;
   // False for a leader that has merged another leader's term, under which nodes would obey it.
   bool HasOwnTerm() const { return records_.cluster->term() == etcd_term_; }
-  absl::Status CheckSender(const pb::SyncMessage& message, LeaseTime now) const;
+  absl::Status CheckSender(const pb::SyncMessage& message, const CatalogVersion& version,
+                           LeaseTime now) const;
   bool HasTrustedTerm(const pb::SyncMessage& leader_message) const;
-  pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const;
+  pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, uint64_t receiver_digest,
+                                LeaseTime now) const;
   // Returns an empty string if nothing prevents the establishment.
   std::string DescribeMissingSource(LeaseTime now) const;
 
@@ -199,10 +205,11 @@ class CatalogReplica {
   // Another process may have acknowledged changes for this id since the establishment.
   bool has_lacked_vote_ = false;
   CatalogRecords records_;
-  CatalogVersion version_;
+  SharedVersion version_;
+  VersionDecoder decoder_;
   uint64_t cluster_id_;
   uint64_t generation_ = 0;
-  CatalogVersion applied_version_;
+  SharedVersion applied_version_;
   CatalogVersion unsaved_version_;
   std::map<std::string, PeerReport> peers_;
   // By node id and incarnation: when each process last reported that it is unfenced.

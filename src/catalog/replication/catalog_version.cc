@@ -30,7 +30,7 @@ RecordVersion FindRecordVersion(const CatalogVersion& version, const std::string
 }
 
 bool CoversVersion(const CatalogVersion& version, const CatalogVersion& other) {
-  return std::ranges::all_of(other, [&](const auto& entry) {
+  return &version == &other || std::ranges::all_of(other, [&](const auto& entry) {
     return FindRecordVersion(version, entry.first) >= entry.second;
   });
 }

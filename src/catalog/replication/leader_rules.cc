@@ -8,7 +8,7 @@ namespace flashvec {
 namespace {
 
 bool IsInTerm(const PeerReport& report, uint64_t term) {
-  return FindRecordVersion(report.applied_version, kClusterRecordName).term == term;
+  return FindRecordVersion(*report.applied_version, kClusterRecordName).term == term;
 }
 
 // Whether the registered process of `node_id` answers the leader.
@@ -161,7 +161,7 @@ pb::ClusterRecord::NonvoterLeases PlanNonvoterLeases(const Catalog& catalog,
   }
   // The next leader must know of such leases even if etcd is lost.
   const auto has_saved_record = [&](const std::string& node_id) {
-    return FindRecordVersion(leader.GetPeerReport(node_id).applied_version, kClusterRecordName) ==
+    return FindRecordVersion(*leader.GetPeerReport(node_id).applied_version, kClusterRecordName) ==
            GetRecordVersion(cluster);
   };
   return cluster.nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_AWAITED &&
@@ -224,7 +224,7 @@ std::optional<pb::ClusterRecord> FinishClusterChange(const pb::ClusterRecord& cl
 bool Acknowledgement::HasApplied(const CatalogReplica& leader, const std::string& node_id) const {
   const PeerReport& report = leader.GetPeerReport(node_id);
   return leader.IsVoter(node_id) && IsInTerm(report, term_) &&
-         CoversVersion(report.applied_version, version_);
+         CoversVersion(*report.applied_version, version_);
 }
 
 NodeIdSet Acknowledgement::ListLaggingMembers(const CatalogReplica& leader) const {

@@ -429,6 +429,7 @@ void CatalogSimulation::DeliverPacket(Packet packet) {
   if (bug_ == PlantedBug::kRecoverWithoutNodes && replica.is_leader()) {
     packet.message.clear_records();
     packet.message.clear_known_versions();
+    packet.message.clear_known_digest();
   }
   if (bug_ == PlantedBug::kCountUnnamedProcessAsFenced) packet.message.clear_is_unfenced();
   if (bug_ == PlantedBug::kIgnoreGrantsToUnnamedProcesses) {
