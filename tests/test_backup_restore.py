@@ -10,6 +10,7 @@ import pytest
 import flashvec
 from build_faults.stored_version import parse_message
 from harness import generate_dataset, wait_until
+from harness.denylist import pad_denial
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.served_index import ID_STRIDE, K, ServedIndex
 from test_node_replacement import is_serving, read_cluster_record
@@ -29,9 +30,9 @@ def test_ids_can_be_denied_again_after_every_copy_of_the_denylist_is_lost(start_
     cluster = index.cluster
     client = cluster.connect()
     ids = index.check_query(client, 0).ids.tolist()
-    cluster.run("deny", index.name, ids[0])
+    cluster.run("deny", index.name, *pad_denial(ids[0]))
     info = index.admin.deny_ids(index.name, [ids[1]], replace_lost_denylist=True)
-    assert info.denied_id_count == 2
+    assert info.denied_id_count == len(pad_denial(ids[0])) + 1
     cluster.kill("node0")
     for directory in ("node0/state", "store/catalog/denylists"):
         shutil.rmtree(cluster.directory / directory)
@@ -224,7 +225,7 @@ def test_returning_node_publishes_an_index_only_if_the_restored_store_has_it(
 def test_denylist_is_not_replaced_while_a_member_is_down(start_cluster, tmp_path):
     index = start_index(start_cluster, tmp_path, node_count=3)
     cluster = index.cluster
-    cluster.run("deny", index.name, 0)
+    cluster.run("deny", index.name, *pad_denial(0))
     cluster.kill("node2", signal.SIGTERM)
     # As after the loss of etcd.
     cluster.run_etcdctl("del", "/flashvec/serving/nodes/node2")

@@ -7,6 +7,7 @@ import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
+from harness.denylist import pad_denial
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 
 SETTINGS = {"controller.leader_ttl_s": 2, "controller.garbage_collection_interval_s": 0.5}
@@ -151,14 +152,14 @@ def test_rebuild_keeps_the_shard_count(cluster, options):
 def test_build_starts_after_the_store_has_lost_the_denylist(start_cluster, options):
     cluster = start_cluster(nodes=1, workers=1)
     cluster.run("build", "items", **options)
-    cluster.run("deny", "items", 17)
+    cluster.run("deny", "items", *pad_denial(17))
     (cluster.directory / "store/catalog/denylists").rename(cluster.directory / "lost")
     assert cluster.run_json("build", "items", **options)["state"] == "published"
 
 
 def test_collects_the_denylist_of_an_index_that_was_dropped_without_the_store(cluster, options):
     cluster.run("build", "items", **options)
-    cluster.run("deny", "items", 17)
+    cluster.run("deny", "items", *pad_denial(17))
     directory = cluster.directory / "store/catalog/denylists"
     unreachable_directory = directory.rename(cluster.directory / "unreachable")
     cluster.run("drop", "items")
@@ -183,7 +184,7 @@ def test_missing_manifest_protects_only_the_objects_that_it_may_refer_to(cluster
 def test_collects_the_objects_of_a_build_that_etcd_has_lost(cluster, options):
     cluster.run("build", "items", **options)
     # The controller copies the denylist below the prefix of each new build.
-    cluster.run("deny", "items", 17)
+    cluster.run("deny", "items", *pad_denial(17))
     cluster.kill("worker0")
     cluster.run("build", "items", detach=True, **options)
     (object_prefix,) = cluster.directory.glob("store/builds/items/2-*")

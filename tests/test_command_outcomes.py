@@ -13,6 +13,7 @@ from flashvec.v1 import admin_service_pb2 as admin_pb
 from flashvec.v1 import build_service_pb2 as build_pb
 from harness import generate_dataset, run_flashvec, wait_until
 from harness.cluster import format_settings
+from harness.denylist import pad_denial
 from harness.minio import run_minio
 from harness.s3_proxy import S3Proxy
 
@@ -134,7 +135,7 @@ def test_denials_in_a_hung_store_block_no_other_command(start_cluster, tmp_path)
 
         def start_denial(denied_id):
             request = admin_pb.UpdateDenylistRequest(
-                index="items", deny_ids=[denied_id], request_id=str(denied_id)
+                index="items", deny_ids=pad_denial(denied_id), request_id=str(denied_id)
             )
             return update_denylist.future(request.SerializeToString())
 

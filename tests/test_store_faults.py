@@ -10,6 +10,7 @@ import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
+from harness.denylist import pad_denial
 from harness.served_index import ServedIndex
 from serving_faults.proxied_cluster import ProxiedCluster
 
@@ -42,8 +43,35 @@ def test_denials_do_not_each_wait_for_a_node_that_cannot_load_them(tmp_path, dat
         index.build_version()
         with cluster.disconnect_store("node2"):
             for denied_id in range(10):
-                index.admin.deny_ids(index.name, [denied_id])
+                index.admin.deny_ids(index.name, pad_denial(denied_id))
         assert 1 <= len(re.findall("node2 did not load", cluster.read_log("controller0"))) < 10
+
+
+def test_small_denials_need_no_store_and_combine_with_large_ones(tmp_path, dataset):
+    with ProxiedCluster(tmp_path, nodes=3, **OPTIONS) as cluster:
+        index = ServedIndex(cluster, dataset)
+        index.build_version()
+        client = cluster.connect()
+
+        def search_ids():
+            return client.search(index.name, dataset.base[0], 10, timeout=60).ids.tolist()
+
+        def list_hidden_ranks():
+            found_ids = search_ids()
+            return [rank for rank, row_id in enumerate(ids) if row_id not in found_ids]
+
+        ids = search_ids()[:4]
+        with cluster.disconnect_store():
+            index.admin.deny_ids(index.name, ids[:1])
+            assert list_hidden_ranks() == [0]
+        index.admin.deny_ids(index.name, pad_denial(ids[1]))
+        info = index.admin.deny_ids(index.name, ids)
+        assert info.denied_id_count == len(pad_denial(ids[1])) + 3
+        assert list_hidden_ranks() == [0, 1, 2, 3]
+        index.admin.allow_ids(index.name, ids[3:])
+        assert list_hidden_ranks() == [0, 1, 2]
+        index.admin.allow_ids(index.name, ids[:1])
+        assert list_hidden_ranks() == [1, 2]
 
 
 def test_documented_steps_replace_a_lost_store(start_cluster, dataset):

@@ -154,6 +154,15 @@ absl::StatusOr<Catalog> ReadCatalog(EtcdClient& etcd) {
   return catalog;
 }
 
+absl::StatusOr<CatalogRecords> ReadIndexRecords(EtcdClient& etcd, std::string_view index) {
+  Catalog catalog;
+  for (const std::string& key : {std::string(kClusterKey), GetIndexKey(index)}) {
+    ASSIGN_OR_RETURN(std::optional<EtcdEntry> entry, etcd.Get(key));
+    if (entry) RETURN_IF_ERROR(ApplyEvent({.entry = *std::move(entry)}, catalog));
+  }
+  return CatalogRecords{std::move(catalog.cluster), std::move(catalog.indexes)};
+}
+
 std::unique_ptr<EtcdWatcher> WatchCatalog(EtcdClient& etcd,
                                           std::function<void(const Catalog&)> callback) {
   auto apply_update = [callback = std::move(callback),

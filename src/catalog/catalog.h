@@ -87,6 +87,8 @@ struct Catalog : CatalogRecords {
 
 // A linearizable read.
 absl::StatusOr<Catalog> ReadCatalog(EtcdClient& etcd);
+// Linearizable reads of the cluster record, and of that of `index` if it exists.
+absl::StatusOr<CatalogRecords> ReadIndexRecords(EtcdClient& etcd, std::string_view index);
 
 // Calls `callback` on the watcher's thread with the whole catalog, first and after every change.
 std::unique_ptr<EtcdWatcher> WatchCatalog(EtcdClient& etcd,

@@ -16,15 +16,15 @@ using Ids = std::vector<uint64_t>;
 
 TEST(DenylistTest, AgreesWithASetThroughRandomUpdates) {
   Random random(1);
-  Denylist denylist;
+  Ids denied_ids;
   std::set<uint64_t> expected;
   for (int round = 0; round < 30; ++round) {
     Ids deny_ids(random.NextBelow(200));
     Ids allow_ids(random.NextBelow(200));
     for (uint64_t& id : deny_ids) id = 2 * random.NextBelow(500) + round % 2;
     for (uint64_t& id : allow_ids) id = 2 * random.NextBelow(500) + 1 - round % 2;
-    ASSERT_OK_AND_ASSIGN(denylist, denylist.Update(deny_ids, allow_ids));
-    ASSERT_OK_AND_ASSIGN(denylist, Denylist::Parse(denylist.Serialize()));
+    ASSERT_OK_AND_ASSIGN(denied_ids, UpdateDeniedIds(denied_ids, deny_ids, allow_ids));
+    ASSERT_OK_AND_ASSIGN(const Denylist denylist, Denylist::Parse(SerializeDeniedIds(denied_ids)));
     expected.insert(deny_ids.begin(), deny_ids.end());
     for (const uint64_t id : allow_ids) expected.erase(id);
 
@@ -35,7 +35,11 @@ TEST(DenylistTest, AgreesWithASetThroughRandomUpdates) {
 
 TEST(DenylistTest, HoldsExtremeIds) {
   EXPECT_FALSE(Denylist().Contains(0));
-  ASSERT_OK_AND_ASSIGN(const Denylist denylist, Denylist().Update(Ids{UINT64_MAX, 0}, {}));
+  ASSERT_OK_AND_ASSIGN(const Denylist base,
+                       Denylist::Parse(SerializeDeniedIds(Ids{0, UINT64_MAX})));
+  const Denylist denylist(std::make_shared<Denylist>(base), Ids{2});
+  EXPECT_EQ(denylist.size(), 3);
+  EXPECT_TRUE(denylist.Contains(2));
   EXPECT_TRUE(denylist.Contains(0));
   EXPECT_TRUE(denylist.Contains(UINT64_MAX));
   EXPECT_FALSE(denylist.Contains(1));
@@ -44,14 +48,14 @@ TEST(DenylistTest, HoldsExtremeIds) {
 TEST(DenylistTest, RefusesMoreThanTheLimit) {
   Ids ids(kMaxDenylistSize);
   std::iota(ids.begin(), ids.end(), 0);
-  ASSERT_OK_AND_ASSIGN(const Denylist full, Denylist().Update(ids, {}));
-  EXPECT_THAT(full.Update(Ids{kMaxDenylistSize}, {}),
+  ASSERT_OK_AND_ASSIGN(const Ids full, UpdateDeniedIds({}, ids, {}));
+  EXPECT_THAT(UpdateDeniedIds(full, Ids{kMaxDenylistSize}, {}),
               IsError(absl::StatusCode::kInvalidArgument, "1000001 ids"));
-  EXPECT_OK(full.Update(Ids{kMaxDenylistSize}, Ids{0}));
+  EXPECT_OK(UpdateDeniedIds(full, Ids{kMaxDenylistSize}, Ids{0}));
 }
 
 TEST(DenylistTest, RefusesAnIdThatIsBothDeniedAndAllowed) {
-  EXPECT_THAT(Denylist().Update(Ids{1, 7}, Ids{7}),
+  EXPECT_THAT(UpdateDeniedIds({}, Ids{1, 7}, Ids{7}),
               IsError(absl::StatusCode::kInvalidArgument, "id 7"));
 }
 

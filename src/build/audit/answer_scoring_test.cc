@@ -48,7 +48,8 @@ class AnswerScoringTest : public BuildFixture {
 
   absl::StatusOr<std::vector<double>> ScoreSample(const Ids& denied_ids = {}) {
     const pb::ObjectRef denylist =
-        WriteObject(*store_, "denylist", Denylist().Update(denied_ids, {})->Serialize()).value();
+        WriteObject(*store_, "denylist", SerializeDeniedIds(*UpdateDeniedIds({}, denied_ids, {})))
+            .value();
     const auto run_stage = [&](const StagePlan& plan) -> absl::StatusOr<StageResults> {
       StageResults results;
       for (const pb::Task& task : plan.tasks) {

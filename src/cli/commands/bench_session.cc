@@ -117,7 +117,8 @@ absl::Status BenchSession::LoadDenylist() {
     return absl::NotFoundError("the catalog in store.uri has no index " + index);
   }
   denylist_revision_ = record->second->denylist_revision();
-  ASSIGN_OR_RETURN(denylist_, Denylist::Read(*store, record->second->denylist()));
+  ASSIGN_OR_RETURN(Denylist base, Denylist::Read(*store, record->second->denylist()));
+  denylist_ = {std::make_shared<Denylist>(std::move(base)), record->second->recent_denied_ids()};
   return absl::OkStatus();
 }
 

@@ -331,8 +331,9 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
                                  live_queries.SerializeAsString()));
   }
   ASSIGN_OR_RETURN(const DenylistRevision denylist, fleet_->GetDenylist(request.index()));
-  ASSIGN_OR_RETURN(*record.mutable_denylist(),
-                   CopyDenylist(context_.store, denylist.ref, record.object_prefix()));
+  ASSIGN_OR_RETURN(
+      *record.mutable_denylist(),
+      CopyDenylist(context_.store, denylist.ref, denylist.recent_ids, record.object_prefix()));
   if (record.has_base_manifest() && record.compacted_version() == 0 && record.should_publish()) {
     CancelCompactions(request.index(), replaced_version);
   }

@@ -147,7 +147,7 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
   };
   const std::string prefix = absl::StrCat(kAuditPrefix, "/", absl::Hex(GenerateRandomId()));
   ASSIGN_OR_RETURN(const pb::ObjectRef denylist_copy,
-                   CopyDenylist(context_.store, denylist.ref, prefix));
+                   CopyDenylist(context_.store, denylist.ref, denylist.recent_ids, prefix));
   pb::AnswerSample scored_sample;
   ASSIGN_OR_RETURN(const Denylist denied_ids, Denylist::Read(context_.store, denylist_copy));
   ASSIGN_OR_RETURN(const pb::IndexRecord index, context_.fleet.ReadIndexRecord(report_.index()));

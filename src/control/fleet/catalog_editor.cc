@@ -139,6 +139,19 @@ absl::StatusOr<Catalog> CatalogEditor::Read() {
   return catalog;
 }
 
+absl::StatusOr<CatalogRecords> CatalogEditor::ReadIndex(std::string_view name) {
+  RETURN_IF_ERROR(ValidateName("index", name));
+  RETURN_IF_ERROR(WaitForRecovery(start_time_));
+  const CatalogRecords known_records = sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+    const auto [begin, end] = replica.records().indexes.equal_range(name);
+    return CatalogRecords{replica.records().cluster, {begin, end}};
+  });
+  ASSIGN_OR_RETURN(CatalogRecords records, ReadIndexRecords(etcd_, name));
+  MergeIntoReplica(records);
+  RETURN_IF_ERROR(CheckForRegression(known_records, records));
+  return records;
+}
+
 absl::StatusOr<Catalog> CatalogEditor::WaitUntil(absl::FunctionRef<bool(const Catalog&)> condition,
                                                  TimePoint deadline,
                                                  const std::stop_token& stop_token) {
@@ -205,9 +218,8 @@ absl::Status CatalogEditor::WriteCluster(const CatalogEntry<pb::ClusterRecord>& 
 
 absl::StatusOr<IndexEntry> CatalogEditor::EditIndex(std::string_view name, IndexEdit edit,
                                                     bool may_create) {
-  RETURN_IF_ERROR(ValidateName("index", name));
   while (true) {
-    ASSIGN_OR_RETURN(Catalog catalog, Read());
+    ASSIGN_OR_RETURN(CatalogRecords catalog, ReadIndex(name));
     if (!may_create) RETURN_IF_ERROR(GetExistingIndex(catalog, name).status());
     const bool is_new = !catalog.indexes.contains(name);
     const IndexEntry& entry = catalog.indexes[std::string(name)];
@@ -241,11 +253,11 @@ absl::StatusOr<IndexEntry> CatalogEditor::EditIndexOnce(std::string_view name,
   return EditIndex(name, edit_once, /*may_create=*/true);
 }
 
-absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const Catalog& catalog,
+absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const CatalogRecords& catalog,
                                                         std::string_view name) {
   RETURN_IF_ERROR(ValidateName("index", name));
-  const pb::IndexRecord* index = catalog.FindIndex(name);
-  if (index != nullptr && !IsDropped(*index)) return index;
+  const auto entry = catalog.indexes.find(name);
+  if (entry != catalog.indexes.end() && !IsDropped(*entry->second)) return &*entry->second;
   return CreateMissingIndexError(name);
 }
 

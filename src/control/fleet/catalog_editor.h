@@ -46,6 +46,9 @@ class CatalogEditor {
 
   // A linearizable read. In the first seconds of a term it waits for the recovery.
   absl::StatusOr<Catalog> Read();
+  // The same for the cluster record and index `name` alone, at a cost that is independent of the
+  // other indexes and the nodes.
+  absl::StatusOr<CatalogRecords> ReadIndex(std::string_view name);
 
   // Returns the watched copy once the catalog is recovered and the copy satisfies `condition`,
   // which runs under a mutex. Otherwise returns DEADLINE_EXCEEDED, or CANCELLED for `stop_token`.
@@ -110,7 +113,7 @@ absl::Status CreateTermEndedError();
 void AdvanceCountersPastBackup(const pb::ClusterRecord& cluster, pb::IndexRecord& index);
 
 // Returns INVALID_ARGUMENT for an invalid `name`, and NOT_FOUND for a missing or dropped index.
-absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const Catalog& catalog,
+absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const CatalogRecords& catalog,
                                                         std::string_view name);
 
 }  // namespace flashvec

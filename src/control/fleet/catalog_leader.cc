@@ -301,7 +301,7 @@ absl::Status CatalogLeader::UpdateDownDurations(const Catalog& catalog) {
   return editor_.WriteCluster(catalog.cluster, std::move(cluster));
 }
 
-absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
+absl::StatusOr<NodeIdSet> CatalogLeader::CheckWriteQuorum() {
   const LeaseTime start_time = GetLeaseTime();
   sync_.RequestSync();
   NodeIdSet missing_members;
@@ -317,27 +317,30 @@ absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
            (now - start_time >= kProbeStragglerTimeout ||
             std::ranges::all_of(missing_members, is_silent));
   };
-  const bool has_quorum = sync_.WaitUntil(have_members_answered, kProbeTimeout, stop_token_);
+  if (sync_.WaitUntil(have_members_answered, kProbeTimeout, stop_token_)) return missing_members;
+  ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+  std::string message =
+      absl::StrCat("a change needs more than half of the nodes, but ",
+                   FormatNodeIds(missing_members), " did not answer; nothing was changed");
+  sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+    for (const std::string& node_id : missing_members) {
+      if (replica.GetPeerReport(node_id).role != pb::SyncMessage::ROLE_NONVOTING) continue;
+      absl::StrAppend(&message, "; ", DescribeMissingVote(*catalog.cluster, node_id));
+      return;
+    }
+    const NodeIdSet unfenced_members =
+        ListMembersExcept(*catalog.cluster, [&](const std::string& node_id) {
+          return missing_members.contains(node_id) ||
+                 !replica.IsPeerUnfenced(node_id, *catalog.cluster);
+        });
+    message += DescribeUnfencedVotes(*catalog.cluster, unfenced_members);
+  });
+  return absl::FailedPreconditionError(message);
+}
+
+absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
+  ASSIGN_OR_RETURN(const NodeIdSet missing_members, CheckWriteQuorum());
   ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
-  if (!has_quorum) {
-    std::string message =
-        absl::StrCat("a change needs more than half of the nodes, but ",
-                     FormatNodeIds(missing_members), " did not answer; nothing was changed");
-    sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
-      for (const std::string& node_id : missing_members) {
-        if (replica.GetPeerReport(node_id).role != pb::SyncMessage::ROLE_NONVOTING) continue;
-        absl::StrAppend(&message, "; ", DescribeMissingVote(*catalog.cluster, node_id));
-        return;
-      }
-      const NodeIdSet unfenced_members =
-          ListMembersExcept(*catalog.cluster, [&](const std::string& node_id) {
-            return missing_members.contains(node_id) ||
-                   !replica.IsPeerUnfenced(node_id, *catalog.cluster);
-          });
-      message += DescribeUnfencedVotes(*catalog.cluster, unfenced_members);
-    });
-    return absl::FailedPreconditionError(message);
-  }
   for (const std::string& node_id : missing_members) catalog.leased_nodes.erase(node_id);
   return catalog;
 }

@@ -32,6 +32,8 @@ class CatalogLeader {
   // To be called before a change. Returns the catalog, in which the members that do not answer now
   // are unavailable, or FAILED_PRECONDITION, naming them, if the others are no write quorum.
   absl::StatusOr<Catalog> ProbeMembers();
+  // The same for a change that needs no catalog. Returns the members that do not answer.
+  absl::StatusOr<NodeIdSet> CheckWriteQuorum();
 
   // To be called after a change. Returns OK once every earlier write of the editor is durable and
   // no node starts a query without it, or UNKNOWN, naming the nodes that prevent that.

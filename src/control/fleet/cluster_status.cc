@@ -171,7 +171,8 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
   info.set_has_writes(index.has_writes());
   info.set_trimmed_revision(index.trimmed_revision());
   info.set_denylist_revision(index.denylist_revision());
-  info.set_denied_id_count(index.denylist().size() / sizeof(uint64_t));
+  info.set_denied_id_count(index.denylist().size() / sizeof(uint64_t) +
+                           index.recent_denied_ids_size());
   std::set<uint64_t> versions;
   for (const auto& [version, record] : index.versions()) versions.insert(version);
   for (const uint64_t version : versions) {

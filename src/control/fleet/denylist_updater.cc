@@ -1,6 +1,8 @@
 #include "control/fleet/denylist_updater.h"
 
 #include <algorithm>
+#include <iterator>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -25,6 +27,19 @@ constexpr std::chrono::seconds kLoadTimeout(7);
 constexpr std::chrono::seconds kStragglerBackoff(30);
 // An audit adds up to this many ids to the exclusions of each answer.
 constexpr size_t kMaxHistoryIdCount = 1000;
+// Every change of an index copies them to etcd and to all nodes.
+constexpr size_t kMaxRecentIdCount = 256;
+constexpr uint32_t kFirstFormatWithRecentIds = 5;
+
+// A node of an earlier release would ignore them, so it must be unable to serve the index.
+bool CanHoldRecentIds(const pb::IndexRecord& index, const Catalog& catalog) {
+  const auto needs_new_node = [](const auto& version) {
+    return version.second.format_version() >= kFirstFormatWithRecentIds;
+  };
+  return !index.versions().empty() &&
+         std::all_of(index.versions().begin(), index.versions().end(), needs_new_node) &&
+         catalog.CheckNodesReadFormat(kFirstFormatWithRecentIds).ok();
+}
 
 // Drops the oldest revisions until `history` has at most kMaxHistoryIdCount allowed ids.
 void AppendRevision(std::vector<uint64_t> allowed_ids, DenylistHistory& history) {
@@ -81,28 +96,44 @@ absl::Status CheckMayReplace(const v1::UpdateDenylistRequest& request, const Cat
 
 absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenylistRequest& request,
                                                            const RequestKey& key) {
-  const std::lock_guard lock(mutex_);
-  ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-  ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
+  const std::lock_guard lock(GetIndexMutex(request.index()));
+  ASSIGN_OR_RETURN(const CatalogRecords records, editor_.ReadIndex(request.index()));
+  ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(records, request.index()));
   const absl::StatusOr<std::string> old_bytes = sync_.ReadDenylist(store_, index->denylist());
-  if (!old_bytes.ok()) RETURN_IF_ERROR(CheckMayReplace(request, catalog, old_bytes.status()));
-  ASSIGN_OR_RETURN(const Denylist old_denylist, Denylist::Parse(old_bytes.value_or("")));
-  ASSIGN_OR_RETURN(const Denylist denylist,
-                   old_denylist.Update(request.deny_ids(), request.allow_ids()));
+  if (!old_bytes.ok()) {
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    RETURN_IF_ERROR(CheckMayReplace(request, catalog, old_bytes.status()));
+  }
+  ASSIGN_OR_RETURN(const auto stored_ids,
+                   ParseDeniedIds(old_bytes.ok() ? *old_bytes : std::string_view()));
+  ASSIGN_OR_RETURN(const auto old_ids, UpdateDeniedIds(stored_ids, index->recent_denied_ids(), {}));
+  ASSIGN_OR_RETURN(const auto ids,
+                   UpdateDeniedIds(old_ids, request.deny_ids(), request.allow_ids()));
   // An earlier attempt of the request may have held the mutex.
   ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(index->request_log()));
-  if (is_repeated || (old_bytes.ok() && denylist == old_denylist)) {
+  if (is_repeated || (old_bytes.ok() && ids == old_ids)) {
     return editor_.EditIndexOnce(index->name(), key,
                                  [](pb::IndexRecord&) { return absl::OkStatus(); });
   }
 
-  ASSIGN_OR_RETURN(const pb::ObjectRef ref, StageDenylist(*index, denylist));
+  std::vector<uint64_t> recent_ids;
+  std::ranges::set_difference(ids, stored_ids, std::back_inserter(recent_ids));
+  const bool keeps_object = old_bytes.ok() && ids.size() == stored_ids.size() + recent_ids.size() &&
+                            recent_ids.size() <= kMaxRecentIdCount &&
+                            CanHoldRecentIds(*index, editor_.GetWatchedCopy());
+  std::optional<pb::ObjectRef> new_object;
+  if (!keeps_object) {
+    ASSIGN_OR_RETURN(new_object, StageDenylist(*index, ids));
+    recent_ids.clear();
+  }
   absl::StatusOr<IndexEntry> entry =
       editor_.EditIndexOnce(index->name(), key, [&](pb::IndexRecord& record) {
-        if (record.denylist_revision() != index->denylist_revision()) {
+        if (record.denylist_revision() != index->denylist_revision() ||
+            record.last_dropped_version() != index->last_dropped_version()) {
           return absl::UnavailableError("the denylist changed during the update");
         }
-        *record.mutable_denylist() = ref;
+        if (new_object) *record.mutable_denylist() = *new_object;
+        record.mutable_recent_denied_ids()->Assign(recent_ids.begin(), recent_ids.end());
         record.clear_staged_denylist();
         record.set_denylist_revision(record.denylist_revision() + 1);
         record.set_epoch(record.epoch() + 1);
@@ -110,26 +141,32 @@ absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenyl
       });
   if (entry.ok() && old_bytes.ok()) {
     std::vector<uint64_t> allowed_ids(request.allow_ids().begin(), request.allow_ids().end());
-    std::erase_if(allowed_ids, [&](uint64_t id) { return !old_denylist.Contains(id); });
+    std::erase_if(allowed_ids,
+                  [&](uint64_t id) { return !std::ranges::binary_search(old_ids, id); });
     DenylistHistory history = GetHistory(*index);
     AppendRevision(std::move(allowed_ids), history);
-    const std::lock_guard history_lock(history_mutex_);
+    const std::lock_guard history_lock(mutex_);
     histories_[index->name()] = std::move(history);
   }
   return entry;
 }
 
+std::mutex& DenylistUpdater::GetIndexMutex(const std::string& index) {
+  const std::lock_guard lock(mutex_);
+  return index_mutexes_[index];
+}
+
 DenylistHistory DenylistUpdater::GetHistory(const pb::IndexRecord& index) {
   const uint64_t revision = index.denylist_revision();
-  const std::lock_guard lock(history_mutex_);
+  const std::lock_guard lock(mutex_);
   const auto entry = histories_.find(index.name());
   if (entry != histories_.end() && entry->second.last_revision == revision) return entry->second;
   return {.first_revision = revision, .last_revision = revision};
 }
 
 absl::StatusOr<pb::ObjectRef> DenylistUpdater::StageDenylist(const pb::IndexRecord& index,
-                                                             const Denylist& denylist) {
-  const std::string bytes = denylist.Serialize();
+                                                             std::span<const uint64_t> ids) {
+  const std::string_view bytes = SerializeDeniedIds(ids);
   const std::string key =
       GetRevisionKey(index.name(), index.denylist_revision() + 1, HashBytes(bytes));
   ASSIGN_OR_RETURN(pb::ObjectRef ref, WriteObject(store_, key, bytes));
@@ -161,10 +198,13 @@ absl::Status DenylistUpdater::WaitUntilLoaded(const IndexEntry& staged) {
            HasQuorum(*catalog.cluster, Quorum::kWrite, has_loaded);
   };
   const TimePoint start_time = Clock::now();
+  std::unique_lock lock(mutex_);
   std::erase_if(straggler_times_,
                 [&](const auto& entry) { return start_time - entry.second >= kStragglerBackoff; });
+  const auto straggler_times = straggler_times_;
+  lock.unlock();
   const auto is_awaited = [&](const pb::NodeRecord& node) {
-    return !straggler_times_.contains(node.id()) ||
+    return !straggler_times.contains(node.id()) ||
            HasLoadedItem(node, staged->denylist().checksum());
   };
   const auto have_all_loaded = [&](const Catalog& catalog) {
@@ -176,6 +216,7 @@ absl::Status DenylistUpdater::WaitUntilLoaded(const IndexEntry& staged) {
   if (!editor_.WaitUntil(have_all_loaded, start_time + kStragglerTimeout).ok()) {
     spdlog::warn("{} did not load the denylist of index {} within {} s",
                  FormatNodeIds(lagging_members), staged->name(), kStragglerTimeout.count());
+    const std::lock_guard straggler_lock(mutex_);
     for (const std::string& node_id : lagging_members) straggler_times_[node_id] = Clock::now();
   }
   absl::Status status = editor_.WaitUntil(has_quorum_loaded, start_time + kLoadTimeout).status();

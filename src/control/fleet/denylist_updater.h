@@ -1,5 +1,5 @@
-// Changes denylists. A revision is an immutable object in the store, because a million ids exceed
-// etcd's request size limit; the index record holds its reference.
+// Changes denylists. A million ids exceed etcd's request size limit, so the index record has
+// only the most recent ones, and a reference to an immutable object in the store with the others.
 #pragma once
 
 #include <map>
@@ -15,7 +15,7 @@
 
 namespace flashvec {
 
-// Thread-safe; updates run one at a time.
+// Thread-safe; the updates of an index run one at a time.
 class DenylistUpdater {
  public:
   // The arguments must outlive the object.
@@ -23,8 +23,8 @@ class DenylistUpdater {
       : editor_(leader.editor()), sync_(leader.sync()), store_(store) {}
 
   // Returns the updated record, which is not yet acknowledged. A node refuses queries while it
-  // lacks the denylist of its epoch, so the result is FAILED_PRECONDITION, and nothing is changed,
-  // unless a write quorum has loaded it first.
+  // lacks the object of its epoch, so the result is FAILED_PRECONDITION, and nothing is changed,
+  // unless a write quorum has loaded a new one first.
   absl::StatusOr<IndexEntry> UpdateDenylist(const v1::UpdateDenylistRequest& request,
                                             const RequestKey& key);
 
@@ -40,18 +40,20 @@ class DenylistUpdater {
 
  private:
   absl::StatusOr<pb::ObjectRef> StageDenylist(const pb::IndexRecord& index,
-                                              const Denylist& denylist);
+                                              std::span<const uint64_t> ids);
+  std::mutex& GetIndexMutex(const std::string& index);
   absl::Status WaitUntilLoaded(const IndexEntry& staged);
 
   CatalogEditor& editor_;
   CatalogSync& sync_;
   ObjectStore& store_;
+
+  // Guards the maps below, and is never held during a wait.
   std::mutex mutex_;
   // By node id: when a wait for the node last timed out.
   std::map<std::string, TimePoint> straggler_times_;
-
-  std::mutex history_mutex_;
-  // By index.
+  // These two are by index.
+  std::map<std::string, std::mutex> index_mutexes_;
   std::map<std::string, DenylistHistory> histories_;
 };
 

@@ -101,8 +101,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<pb::IndexRecord> ReadIndexRecord(std::string_view index) override {
-    RETURN_IF_ERROR(ValidateName("index", index));
-    ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(CatalogRecords catalog, editor_.ReadIndex(index));
     pb::IndexRecord record = *catalog.indexes[std::string(index)];
     record.set_name(index);
     return record;
@@ -117,12 +116,15 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) override {
-    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const CatalogRecords catalog, editor_.ReadIndex(index));
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
     // The caller's read of the object reports the error.
     denylist_updater_.RepairRevision(record->denylist()).IgnoreError();
-    return DenylistRevision{record->denylist_revision(), record->denylist(),
-                            denylist_updater_.GetHistory(*record)};
+    return DenylistRevision{
+        record->denylist_revision(),
+        record->denylist(),
+        {record->recent_denied_ids().begin(), record->recent_denied_ids().end()},
+        denylist_updater_.GetHistory(*record)};
   }
 
   absl::Status MaintainDenylistObjects() override {
@@ -310,14 +312,15 @@ class EtcdFleetManager final : public FleetManager {
                        return absl::OkStatus();
                      }));
     ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
-    DeleteOldDenylists(entry);
+    if (entry->recent_denied_ids().empty()) DeleteOldDenylists(entry);
     return info;
   }
 
   absl::StatusOr<v1::IndexInfo> UpdateDenylist(const v1::UpdateDenylistRequest& request) override {
     const RequestKey key(request);
     ASSIGN_OR_RETURN(const IndexEntry entry,
-                     CommitRequest(request.index(), key, [&](const Catalog&) {
+                     CommitOnce(request.index(), key, [&]() -> absl::StatusOr<IndexEntry> {
+                       RETURN_IF_ERROR(leader_.CheckWriteQuorum().status());
                        return denylist_updater_.UpdateDenylist(request, key);
                      }));
     ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
@@ -334,11 +337,10 @@ class EtcdFleetManager final : public FleetManager {
   }
 
  private:
-  // Calls `commit` with the result of ProbeMembers, unless `request` has already changed `index`.
-  absl::StatusOr<IndexEntry> CommitRequest(
-      std::string_view index, const RequestKey& request,
-      absl::FunctionRef<absl::StatusOr<IndexEntry>(const Catalog&)> commit) {
-    ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
+  // Calls `commit` unless `request` has already changed `index`.
+  absl::StatusOr<IndexEntry> CommitOnce(std::string_view index, const RequestKey& request,
+                                        absl::FunctionRef<absl::StatusOr<IndexEntry>()> commit) {
+    ASSIGN_OR_RETURN(CatalogRecords catalog, editor_.ReadIndex(index));
     ASSIGN_OR_RETURN(const bool is_repeated,
                      request.IsRecorded(catalog.indexes[std::string(index)]->request_log()));
     if (is_repeated) {
@@ -346,10 +348,19 @@ class EtcdFleetManager final : public FleetManager {
           index, [](pb::IndexRecord&) { return absl::OkStatus(); }, /*may_create=*/true);
     }
     RETURN_IF_ERROR(GetExistingIndex(catalog, index).status());
-    ASSIGN_OR_RETURN(catalog, leader_.ProbeMembers());
-    ASSIGN_OR_RETURN(IndexEntry entry, commit(catalog));
+    ASSIGN_OR_RETURN(IndexEntry entry, commit());
     spdlog::info("{} for index {}: epoch {}", request.type_name(), index, entry->epoch());
     return entry;
+  }
+
+  // The same for a `commit` that needs the result of ProbeMembers.
+  absl::StatusOr<IndexEntry> CommitRequest(
+      std::string_view index, const RequestKey& request,
+      absl::FunctionRef<absl::StatusOr<IndexEntry>(const Catalog&)> commit) {
+    return CommitOnce(index, request, [&]() -> absl::StatusOr<IndexEntry> {
+      ASSIGN_OR_RETURN(const Catalog catalog, leader_.ProbeMembers());
+      return commit(catalog);
+    });
   }
 
   // For a command that is one `edit(record, catalog)` of its index.

@@ -46,8 +46,9 @@ struct DenylistHistory {
 
 struct DenylistRevision {
   uint64_t revision = 0;
-  // For Denylist::Read. The object is deleted two revisions later.
+  // For CopyDenylist. The object is deleted two revisions later.
   pb::ObjectRef ref;
+  std::vector<uint64_t> recent_ids;
   // Ends with `revision`.
   DenylistHistory history;
 };

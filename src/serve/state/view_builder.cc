@@ -75,8 +75,11 @@ struct ViewBuilder {
                    .denylist_revision = index.denylist_revision(),
                    .has_writes = index.has_writes(),
                    .min_revision = index.min_revision()};
-    view.denylist = index.has_denylist() ? state.denylists.at(index.denylist().checksum()).value
-                                         : std::make_shared<const Denylist>();
+    const auto stored_denylist =
+        index.has_denylist() ? state.denylists.at(index.denylist().checksum()).value : nullptr;
+    if (stored_denylist != nullptr || !index.has_denylist()) {
+      view.denylist = std::make_shared<const Denylist>(stored_denylist, index.recent_denied_ids());
+    }
     for (const auto& [model_tag, tag] : index.tags()) {
       if (tag.current_version() != 0) view.current_versions[model_tag] = tag.current_version();
       const uint64_t standby_version = tag.is_rolled_back() ? 0 : tag.previous_version();

@@ -157,7 +157,7 @@ TEST_F(QueryPathTest, ReturnsEveryEligibleRowIfKIsLarger) {
 
 TEST_F(QueryPathTest, ScansFurtherWhenTheNearestIdsAreDenied) {
   const std::vector<uint64_t> nearest_ids = SearchLocally(MakeRequest(0, 2000)).ids;
-  denylist_ = std::make_shared<Denylist>(Denylist().Update(nearest_ids, {}).value());
+  denylist_ = std::make_shared<Denylist>(nullptr, nearest_ids);
   StartNodes();
   ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(MakeRequest(0, 100)));
   EXPECT_EQ(std::set(response.ids().begin(), response.ids().end()).size(), 100);
