@@ -17,10 +17,11 @@
 namespace flashvec {
 namespace {
 
-absl::Status AssignBatch(const InputBatch& batch, const PartitionTree& tree,
-                         const VectorFormat& format, ShuffleWriter& writer) {
+absl::Status AssignBatch(const InputBatch& batch, const IndexSpace& space,
+                         const PartitionTree& tree, const VectorFormat& format,
+                         ShuffleWriter& writer) {
   const std::vector<uint32_t> partitions =
-      tree.AssignPartitions(batch.canonical_vectors, batch.ids);
+      tree.AssignPartitions(space.MapRoutedRows(batch.canonical_vectors), batch.ids);
   std::string payload;
   for (size_t row = 0; row < partitions.size(); ++row) {
     payload.clear();
@@ -48,8 +49,10 @@ absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
   ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
   std::optional<PartitionTreeBlob> tree;
+  pb::Blob codec;
   if (!history.spec().has_base_manifest()) {
     ASSIGN_OR_RETURN(tree, GetTreeBlob(history));
+    ASSIGN_OR_RETURN(codec, GetCodecBlob(history));
   }
   if (parts.size() != scan->summaries.size()) {
     return absl::FailedPreconditionError("the input changed after the build read it");
@@ -60,7 +63,9 @@ absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history) {
     *task.mutable_snapshot() = std::move(parts[index]);
     *task.mutable_row_digest() = scan->summaries[index].row_digest();
     AddBlobs(train->blobs.Find(pb::BLOB_QUERY_BLOCK), task);
-    if (tree) AddBlob(tree->blob, task);
+    if (!tree) continue;
+    AddBlob(tree->blob, task);
+    AddBlob(codec, task);
   }
   if (tree) RETURN_IF_ERROR(AddQueryAssignmentTasks(history, tree->blob, stage));
   return stage.Finish();
@@ -69,24 +74,26 @@ absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history) {
 absl::Status RunAssignTask(TaskContext& context) {
   // A recalibration needs only the exact neighbors.
   std::optional<PartitionTree> tree;
+  IndexSpace space;
   if (!context.spec().has_base_manifest()) {
     ASSIGN_OR_RETURN(tree, ReadPartitionTree(context));
+    ASSIGN_OR_RETURN(space, ReadIndexSpace(context));
   }
   ASSIGN_OR_RETURN(NeighborCandidateWriter neighbors, NeighborCandidateWriter::Create(context));
   ShuffleWriter vectors(context, pb::BLOB_VECTORS);
   ShuffleWriter queries(context, pb::BLOB_OWNED_QUERIES);
   const VectorFormat format = context.GetVectorFormat();
   pb::MultisetDigest digest;
-  RETURN_IF_ERROR(ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
-                               [&](const InputBatch& batch) {
-                                 AddRowsToDigest(batch, digest);
-                                 if (tree) {
-                                   RETURN_IF_ERROR(AssignBatch(batch, *tree, format, vectors));
-                                   RETURN_IF_ERROR(
-                                       AssignStandInQueries(context.spec(), batch, *tree, queries));
-                                 }
-                                 return neighbors.AddBatch(batch);
-                               }));
+  RETURN_IF_ERROR(ReadSnapshot(
+      context.input().snapshot(), context.spec().metric(), context.store(),
+      [&](const InputBatch& batch) {
+        AddRowsToDigest(batch, digest);
+        if (tree) {
+          RETURN_IF_ERROR(AssignBatch(batch, space, *tree, format, vectors));
+          RETURN_IF_ERROR(AssignStandInQueries(context.spec(), batch, space, *tree, queries));
+        }
+        return neighbors.AddBatch(batch);
+      }));
   RETURN_IF_ERROR(CheckRowDigest(context.input(), digest));
   RETURN_IF_ERROR(vectors.Flush());
   RETURN_IF_ERROR(queries.Flush());

@@ -70,12 +70,13 @@ absl::Status ClusterRows(
     TaskContext& context, const ClusteringOptions& options, size_t max_row_count,
     absl::FunctionRef<absl::Status(const ClusteredPartition&, MatrixView)> consume) {
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
+  ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   const double weight_per_row =
       context.input().query_weight() / static_cast<double>(context.layout().vector_count());
   ByPartition<pb::TrainingQueries> owned_queries;
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    ASSIGN_OR_RETURN(const VectorRecords records,
-                     context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
+    ASSIGN_OR_RETURN(VectorRecords records, context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
+    space.MapRoutedRowsInPlace(records.vectors);
     const MatrixView rows =
         records.vectors.view().SliceRows(0, std::min(max_row_count, records.ids.size()));
     ASSIGN_OR_RETURN(const ReceivedQueries queries,
@@ -164,6 +165,7 @@ bool NeedsSizeListsStage(const pb::BuildSpec& spec) {
 
 absl::StatusOr<StagePlan> PlanSizeListsStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   StageBuilder stage(history, pb::STAGE_SIZE_LISTS);
   ASSIGN_OR_RETURN(const auto add_inputs, PrepareClusterInputs(history, stage));
   const uint64_t task_count = std::min<uint64_t>(tree.partition_count, kMaxSampledPartitionCount);
@@ -171,6 +173,7 @@ absl::StatusOr<StagePlan> PlanSizeListsStage(BuildHistory& history) {
     pb::TaskInput& task = stage.AddTask(pb::TASK_SIZE_LISTS);
     task.set_first_key(index * tree.partition_count / task_count);
     task.set_key_count(1);
+    AddBlob(codec, task);
     add_inputs(task);
   }
   return stage.Finish();
@@ -298,12 +301,14 @@ absl::Status RunTrialTask(TaskContext& context) {
 }
 
 absl::Status RunSpillTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
   RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs) -> absl::Status {
-    ASSIGN_OR_RETURN(const VectorRecords records,
+    ASSIGN_OR_RETURN(VectorRecords records,
                      context.ReadVectors(pb::BLOB_STORED_ROWS, inputs.model.partition()));
     RETURN_IF_ERROR(RequireConsistentMessage(
         inputs.model, inputs.model.primary_lists_size() == std::ssize(records.ids)));
+    space.MapRoutedRowsInPlace(records.vectors);
     return WriteProposals(inputs.model.partition(), records,
                           ProposeListEntries(context.spec().metric(), inputs, records.vectors),
                           writer, context);

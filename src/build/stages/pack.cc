@@ -72,8 +72,9 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
   ASSIGN_OR_RETURN(ReceivedProposals received, ReadProposals(context, partition));
   RETURN_IF_ERROR(ValidateProposals(
       codec, std::reduce(model.group_sizes().begin(), model.group_sizes().end()), received));
-  PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
-                                     shifts, received.proposals, received.records.vectors);
+  PartitionLayout layout =
+      FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model, shifts,
+                received.proposals, codec.index_space().MapRoutedRows(received.records.vectors));
   RETURN_IF_ERROR(WritePartition(codec, partition, received, layout, context));
   AppendRecord({partition, layout.router_section}, router_sections);
   pb::PartitionSummary& vertex = *graph.add_partitions();
@@ -108,9 +109,11 @@ absl::Status WritePartition(const Codec& codec, uint32_t partition, ReceivedProp
   std::vector<EntryProposal>& proposals = received.proposals;
   const std::vector<uint64_t> attribute_codes =
       EncodeAttributes(codec.ToProto().attributes(), context.GetVectorFormat(), records);
-  AppendValueLists(codec, partition, records.vectors, attribute_codes, proposals, layout);
+  Matrix routed_rows = codec.index_space().MapRoutedRows(records.vectors);
+  AppendValueLists(codec, partition, routed_rows, attribute_codes, proposals, layout);
   const size_t first_precise_index = layout.list_members.size();
-  AppendPreciseLists(codec, partition, records.vectors, proposals, layout, precise_centroids);
+  AppendPreciseLists(codec, partition, routed_rows, proposals, layout, precise_centroids);
+  routed_rows = {};
   RETURN_IF_ERROR(context.CheckCancelled());
 
   pb::PartitionSummary& summary = *context.summary().add_partitions();

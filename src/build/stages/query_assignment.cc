@@ -1,4 +1,4 @@
-// The payload of a record is one byte, which is 1 for a logged query, and the canonical vector.
+// The payload of a record is one byte, which is 1 for a logged query, and the mapped vector.
 #include "build/stages/query_assignment.h"
 
 #include <algorithm>
@@ -20,8 +20,9 @@ namespace {
 constexpr uint64_t kMinQueriesPerTask = 100'000;
 constexpr uint64_t kMaxTaskCount = 1'000;
 
-absl::Status SendQueries(Metric metric, const PartitionTree& tree, MatrixView queries,
-                         bool is_logged, ShuffleWriter& writer) {
+absl::Status SendQueries(Metric metric, const IndexSpace& space, const PartitionTree& tree,
+                         MatrixView canonical_queries, bool is_logged, ShuffleWriter& writer) {
+  const Matrix queries = space.MapQueries(canonical_queries);
   const std::vector<uint32_t> owners = AssignQueryOwners(metric, tree, queries);
   std::string payload;
   for (size_t row = 0; row < owners.size(); ++row) {
@@ -61,9 +62,11 @@ absl::Status AddQueryAssignmentTasks(BuildHistory& history, const pb::Blob& tree
   }
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
   ASSIGN_OR_RETURN(const pb::Blob trained_queries, pin->blobs.FindUnique(pb::BLOB_TRAINED_QUERIES));
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   const auto add_task = [&]() -> pb::TaskInput& {
     pb::TaskInput& task = stage.AddTask(pb::TASK_ASSIGN_QUERIES);
     AddBlob(tree, task);
+    AddBlob(codec, task);
     AddBlob(trained_queries, task);
     return task;
   };
@@ -84,6 +87,7 @@ absl::Status RunAssignQueriesTask(TaskContext& context) {
   const Metric metric = context.spec().metric();
   const size_t dimension = context.layout().dimension();
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
+  ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   ASSIGN_OR_RETURN(const auto trained,
                    context.ReadMessage<pb::QueryHashes>(pb::BLOB_TRAINED_QUERIES));
   ShuffleWriter writer(context, pb::BLOB_OWNED_QUERIES);
@@ -95,7 +99,7 @@ absl::Status RunAssignQueriesTask(TaskContext& context) {
       }
     }
     RETURN_IF_ERROR(context.CheckCancelled());
-    return SendQueries(metric, tree, sampled, /*is_logged=*/true, writer);
+    return SendQueries(metric, space, tree, sampled, /*is_logged=*/true, writer);
   };
 
   if (context.input().has_snapshot()) {
@@ -114,7 +118,8 @@ absl::Status RunAssignQueriesTask(TaskContext& context) {
 }
 
 absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& batch,
-                                  const PartitionTree& tree, ShuffleWriter& writer) {
+                                  const IndexSpace& space, const PartitionTree& tree,
+                                  ShuffleWriter& writer) {
   const ClusteringOptions options = GetClusteringOptions(spec);
   Matrix queries(0, batch.canonical_vectors.dimension());
   for (size_t row = 0; row < batch.ids.size(); ++row) {
@@ -122,7 +127,8 @@ absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& b
       queries.AppendRow(batch.canonical_vectors.row(row));
     }
   }
-  return SendQueries(spec.metric(), tree, queries, /*is_logged=*/false, writer);
+  return SendQueries(spec.metric(), space, tree, space.MakeStandInQueries(queries),
+                     /*is_logged=*/false, writer);
 }
 
 absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const PartitionTree& tree,

@@ -11,6 +11,7 @@
 #include "build/task/shuffle.h"
 #include "index/clustering/query_exchange.h"
 #include "index/clustering/training_queries.h"
+#include "index/encoding/index_space.h"
 
 namespace flashvec {
 
@@ -24,7 +25,8 @@ absl::Status RunAssignQueriesTask(TaskContext& context);
 
 // `writer` is for BLOB_OWNED_QUERIES.
 absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& batch,
-                                  const PartitionTree& tree, ShuffleWriter& writer);
+                                  const IndexSpace& space, const PartitionTree& tree,
+                                  ShuffleWriter& writer);
 
 // Reads what was sent to `partition`.
 absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const PartitionTree& tree,

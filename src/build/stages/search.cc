@@ -18,8 +18,10 @@ absl::StatusOr<StagePlan> PlanStoreRowsStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
   ASSIGN_OR_RETURN(const pb::Blob trained_tree, train->blobs.FindUnique(pb::BLOB_TREE));
   const pb::TaskSummary& tree_task = train->summaries[trained_tree.producer_index()];
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   StageBuilder stage(history, pb::STAGE_STORE_ROWS);
   stage.AddKeyedTasks(pb::TASK_STORE_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
+    AddBlob(codec, task);
     task.set_long_row_norm(tree_task.long_row_norm());
     AddKeyedBlobs(assign->blobs, pb::BLOB_VECTORS, task);
   });
@@ -30,14 +32,16 @@ absl::StatusOr<StagePlan> PlanStoreRowsStage(BuildHistory& history) {
 // segment, and the version keeps them.
 absl::Status RunStoreRowsTask(TaskContext& context) {
   const ClusteringOptions options = GetClusteringOptions(context.spec());
+  ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   ShuffleWriter long_row_writer(context, pb::BLOB_LONG_ROWS);
   RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    ASSIGN_OR_RETURN(VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
     ShuffleWriter writer(context, pb::BLOB_STORED_ROWS);
     for (const std::string_view payload : records.payloads) {
       RETURN_IF_ERROR(writer.Add(partition, payload));
     }
     RETURN_IF_ERROR(writer.Flush());
+    space.MapRoutedRowsInPlace(records.vectors);
     const pb::QuantizedRows sample = SampleRows(options, records.vectors);
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_PARTITION_SAMPLE, partition, sample));
     const pb::RowSubset long_rows =

@@ -310,6 +310,7 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
   AddBlobs(scan->blobs.Find(pb::BLOB_CORE_SAMPLE), task);
   *task.mutable_partition_graph() = lists.partition_graph();
   *task.mutable_router() = lists.router();
+  *task.mutable_index_space() = lists.codec().index_space();
   if (lists.has_router_directory()) *task.mutable_router_directory() = lists.router_directory();
   if (history.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
     AddBlobs(pin->blobs.Find(pb::BLOB_TRAFFIC_SAMPLE), task);
@@ -340,8 +341,11 @@ absl::Status RunDesignShardsTask(TaskContext& context) {
   const size_t first_row = std::min<size_t>(context.layout().query_count(), rows.ids.size() / 2);
   const MatrixView base_vectors =
       rows.vectors.view().SliceRows(first_row, rows.ids.size() - first_row);
-  ASSIGN_OR_RETURN(ShardDesign design, DesignShards({router, units, logged_queries, base_vectors},
-                                                    scheme, context.stop_token()));
+  ASSIGN_OR_RETURN(const IndexSpace space,
+                   IndexSpace::FromProto(task.index_space(), router.dimension()));
+  ASSIGN_OR_RETURN(ShardDesign design,
+                   DesignShards({router, units, logged_queries, base_vectors, space}, scheme,
+                                context.stop_token()));
   pb::ShardCut cut;
   *cut.mutable_shards() = std::move(design.shards);
   cut.set_home_table(design.home_table.Serialize());

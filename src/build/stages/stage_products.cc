@@ -107,6 +107,12 @@ absl::StatusOr<Codec> ReadCodec(const TaskContext& context) {
   return Codec::FromProto(codec);
 }
 
+absl::StatusOr<IndexSpace> ReadIndexSpace(const TaskContext& context) {
+  if (context.spec().metric() != kInnerProduct) return IndexSpace();
+  ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
+  return codec.index_space();
+}
+
 absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
   ASSIGN_OR_RETURN(const pb::Blob blob, context.blobs().FindUnique(pb::BLOB_TREE));
   ASSIGN_OR_RETURN(const std::string bytes, context.reader().Read(blob));

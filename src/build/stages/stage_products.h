@@ -12,6 +12,7 @@
 #include "index/clustering/list_clustering.h"
 #include "index/clustering/partition_tree.h"
 #include "index/encoding/codec.h"
+#include "index/encoding/index_space.h"
 
 namespace flashvec {
 
@@ -53,6 +54,8 @@ absl::StatusOr<const BlobSet*> GetStoredRowBlobs(BuildHistory& history);
 // For tasks that have the blob among their inputs.
 
 absl::StatusOr<Codec> ReadCodec(const TaskContext& context);
+// Reads the BLOB_CODEC. Partitions, training and routing take mapped rows and queries.
+absl::StatusOr<IndexSpace> ReadIndexSpace(const TaskContext& context);
 absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context);
 
 // The steps before ClusterPartition need no `codec`.

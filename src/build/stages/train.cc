@@ -15,6 +15,7 @@
 #include "index/clustering/training_queries.h"
 #include "index/codec_selection/codec_selection.h"
 #include "index/encoding/distance_resolution.h"
+#include "index/encoding/index_space_fit.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -59,6 +60,17 @@ pb::RawType GetRawType(const TaskContext& context) {
   return pb::RAW_TYPE_FLOAT32;
 }
 
+// Empty without real queries.
+absl::StatusOr<Matrix> ReadFittedQueries(const TaskContext& context) {
+  if (context.layout().query_source() == pb::QUERY_SOURCE_BASE_VECTORS) {
+    return Matrix(0, context.layout().dimension());
+  }
+  ASSIGN_OR_RETURN(const auto all, context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
+  // The gate uses the last third.
+  const MatrixView rows = ViewFloatMatrix(all);
+  return Matrix(rows.SliceRows(0, rows.row_count() / 3));
+}
+
 absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& records) {
   const MatrixView sample = records.vectors;
   const pb::BuildSpec& spec = context.spec();
@@ -68,16 +80,11 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& 
                        .list_bytes = spec.list_bytes()};
   options.raw_type = GetRawType(context);
   ASSIGN_OR_RETURN(options.attributes, AttributeCollector(spec).BuildColumns(context, records));
+  ASSIGN_OR_RETURN(const Matrix queries, ReadFittedQueries(context));
+  options.index_space = FitIndexSpace(spec.metric(), sample, queries);
   if (spec.bits_per_dimension() > 0) {
     options.bits_per_dimension = spec.bits_per_dimension();
     return TrainCodec(sample, options);
-  }
-  Matrix queries(0, sample.dimension());
-  if (context.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
-    ASSIGN_OR_RETURN(const auto all, context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
-    // The gate uses the last third.
-    const MatrixView rows = ViewFloatMatrix(all);
-    queries.AppendRows(rows.SliceRows(0, rows.row_count() / 3));
   }
   CodecRequirements requirements{
       .min_k = spec.promise().min_k(),
@@ -150,7 +157,12 @@ absl::Status RunTrainCodecTask(TaskContext& context) {
 
 absl::Status RunTrainTreeTask(TaskContext& context) {
   const pb::BuildLayout& layout = context.layout();
-  ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  ASSIGN_OR_RETURN(VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  ASSIGN_OR_RETURN(const Matrix queries, ReadFittedQueries(context));
+  // The codec's task, which runs at the same time, gets the same result.
+  const pb::IndexSpace proto = FitIndexSpace(context.spec().metric(), sample.vectors, queries);
+  ASSIGN_OR_RETURN(const IndexSpace space, IndexSpace::FromProto(proto, layout.dimension()));
+  space.MapRoutedRowsInPlace(sample.vectors);
   const uint32_t count =
       layout.coarse_cluster_count() > 1 ? layout.coarse_cluster_count() : layout.partition_count();
   context.summary().set_long_row_norm(
@@ -161,11 +173,13 @@ absl::Status RunTrainTreeTask(TaskContext& context) {
 absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const PartitionTreeBlob coarse_clusters, GetTreeBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   StageBuilder stage(history, pb::STAGE_ROUTE_SAMPLE);
   const size_t bucket_count =
       std::min<size_t>(history.layout().coarse_cluster_count(), scan->summaries.size());
   stage.AddKeyedTasks(pb::TASK_ROUTE_SAMPLE, bucket_count, [&](pb::TaskInput& task) {
     AddBlob(coarse_clusters.blob, task);
+    AddBlob(codec, task);
     AddKeyedBlobs(scan->blobs, pb::BLOB_TREE_SAMPLE, task);
   });
   return stage.Finish();
@@ -173,6 +187,7 @@ absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history) {
 
 absl::Status RunRouteSampleTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const PartitionTree coarse_clusters, ReadPartitionTree(context));
+  ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   ShuffleWriter writer(context, pb::BLOB_TREE_SAMPLE);
   const VectorFormat format = context.GetVectorFormat();
   Matrix vector(1, format.dimension());
@@ -180,6 +195,7 @@ absl::Status RunRouteSampleTask(TaskContext& context) {
       context.ReadRecords(context.blobs().Find(pb::BLOB_TREE_SAMPLE), [&](Record record) {
         std::string_view payload = record.payload;
         ASSIGN_OR_RETURN(const uint64_t id, format.Consume(payload, vector.row(0)));
+        space.MapRoutedRowsInPlace(vector);
         return writer.Add(coarse_clusters.AssignPartitions(vector, {&id, 1})[0], record.payload);
       }));
   return writer.Flush();
@@ -188,12 +204,14 @@ absl::Status RunRouteSampleTask(TaskContext& context) {
 absl::StatusOr<StagePlan> PlanTrainPartitionsStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const PartitionTreeBlob coarse_clusters, GetTreeBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* sample, history.GetOutput(pb::STAGE_ROUTE_SAMPLE));
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   StageBuilder stage(history, pb::STAGE_TRAIN_PARTITIONS);
   stage.AddKeyedTasks(
       pb::TASK_TRAIN_PARTITIONS, coarse_clusters.partition_count, [&](pb::TaskInput& task) {
         const BlobSpan segments =
             sample->blobs.Find(pb::BLOB_TREE_SAMPLE, task.first_key(), task.key_count());
         AddBlobs(segments, task);
+        AddBlob(codec, task);
         task.set_extra_thread_count(
             CountTrainingExtraThreads(history.spec(), history.layout(), SumRecordCounts(segments)));
       });
@@ -202,10 +220,12 @@ absl::StatusOr<StagePlan> PlanTrainPartitionsStage(BuildHistory& history) {
 
 absl::Status RunTrainPartitionsTask(TaskContext& context) {
   const pb::BuildLayout& layout = context.layout();
+  ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   return context.ForEachKey([&](uint32_t coarse_cluster) -> absl::Status {
-    ASSIGN_OR_RETURN(const VectorRecords sample,
+    ASSIGN_OR_RETURN(VectorRecords sample,
                      context.ReadVectors(pb::BLOB_TREE_SAMPLE, coarse_cluster));
     if (sample.ids.empty()) return absl::OkStatus();
+    space.MapRoutedRowsInPlace(sample.vectors);
     const uint64_t share =
         (sample.ids.size() * layout.partition_count() + layout.tree_sample_count() / 2) /
         layout.tree_sample_count();

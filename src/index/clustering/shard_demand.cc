@@ -39,6 +39,8 @@ double EstimateCost(std::span<const ScoredGroup> groups) {
 
 SampledQuery RouteQuery(const ShardDesignInput& input, std::span<const float> query,
                         size_t unit_count) {
+  std::vector<float> buffer;
+  query = input.index_space.MapQuery(query, buffer);
   if (input.units.granularity() == ShardUnits::Granularity::kPartitions) {
     std::vector<uint32_t> units = input.router.FindPartitions(query, unit_count);
     for (uint32_t& unit : units) unit = input.units.GetFirstUnit(/*partition=*/unit);
@@ -57,7 +59,9 @@ Matrix SelectQueries(const ShardDesignInput& input) {
   const size_t max_count = std::min(GetMaxDesignQueryCount(queries.dimension()),
                                     kMaxQueriesPerUnit * input.units.size());
   std::vector<float> buffer;
-  for (const MatrixView source : {input.logged_queries, input.base_vectors}) {
+  const Matrix stand_ins = input.index_space.MakeStandInQueries(
+      input.base_vectors.SliceRows(0, std::min(max_count, input.base_vectors.row_count())));
+  for (const MatrixView source : {input.logged_queries, stand_ins.view()}) {
     for (size_t row = 0; row < source.row_count() && queries.row_count() < max_count; ++row) {
       queries.AppendRow(PrepareRoutingQuery(input.router.metric(), source.row(row), buffer));
     }

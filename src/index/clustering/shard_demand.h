@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "index/clustering/shard_contents.h"
+#include "index/encoding/index_space.h"
 #include "index/routing/home_table.h"
 #include "index/routing/router.h"
 #include "util/matrix.h"
@@ -26,6 +27,8 @@ struct ShardDesignInput {
   // for the queries that a small log lacks.
   MatrixView logged_queries;
   MatrixView base_vectors;
+  // That of the router. The home table takes the queries of requests.
+  IndexSpace index_space;
 };
 
 inline constexpr size_t kSearchedUnitsPerNeededUnit = 2;

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "index/encoding/index_space.h"
 #include "index/encoding/list_format.h"
 #include "index/kernels/exact_search.h"
 #include "index/kernels/kmeans.h"
@@ -58,15 +59,17 @@ SampleIndex::SampleIndex(MatrixView sample, MatrixView queries, const CodecOptio
   const size_t max_row_count = std::min(kMaxRowCount, kMaxComponentCount / sample.dimension());
   vectors_ = SampleRows(sample, max_row_count + held_out_count, options.seed);
   const size_t row_count = vectors_.row_count() - held_out_count;
-  const Matrix held_out_rows(vectors_.view().SliceRows(row_count, held_out_count));
+  const IndexSpace space = IndexSpace::FromProto(options.index_space, sample.dimension()).value();
+  const Matrix held_out_rows =
+      space.MakeStandInQueries(vectors_.view().SliceRows(row_count, held_out_count));
   vectors_.ResizeRows(row_count);
-  BuildCells(options.seed);
+  BuildCells(space.MapRoutedRows(vectors_), options.seed);
   sampled_queries_ = CreateQuerySet(
       SampleRows(has_queries ? queries : held_out_rows.view(), kMaxQueryCount, options.seed));
   const MatrixView rows =
       held_out_rows.view().SliceRows(0, std::min(held_out_count, kHeldOutRowCount));
   const size_t cluster_count = std::max<size_t>(1, rows.row_count() / kMinQueryCount);
-  const Clustering clustering = RunKMeans(rows, cluster_count, options.seed);
+  const Clustering clustering = RunKMeans(space.MapQueries(rows), cluster_count, options.seed);
   for (const auto& members : ListClusterMembers(clustering.assignments, cluster_count)) {
     if (2 * members.size() < kMinQueryCount) continue;
     unsampled_query_sets_.push_back(CreateQuerySet(GatherRows(rows, members)));
@@ -81,11 +84,11 @@ SampleIndex::QuerySet SampleIndex::CreateQuerySet(Matrix queries) const {
   return {std::move(queries), std::move(neighbors)};
 }
 
-void SampleIndex::BuildCells(uint64_t seed) {
+void SampleIndex::BuildCells(MatrixView points, uint64_t seed) {
   const size_t cell_count = (vectors_.row_count() - 1) / kCellSize + 1;
   std::vector<std::vector<uint32_t>> assignments(kCopyCount);
   RunInParallel(kCopyCount, thread_count_, [&](size_t copy) {
-    assignments[copy] = RunKMeans(vectors_, cell_count, CombineHashes(seed, copy)).assignments;
+    assignments[copy] = RunKMeans(points, cell_count, CombineHashes(seed, copy)).assignments;
   });
   cell_rows_.resize(kCopyCount * cell_count);
   row_cells_.resize(vectors_.row_count());

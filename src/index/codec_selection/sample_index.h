@@ -51,7 +51,7 @@ class SampleIndex {
   };
 
   QuerySet CreateQuerySet(Matrix queries) const;
-  void BuildCells(uint64_t seed);
+  void BuildCells(MatrixView points, uint64_t seed);
   double MeasureMissRate(const Codec& codec, std::span<const std::vector<List>> cell_lists,
                          const QuerySet& queries, size_t k) const;
 

@@ -8,6 +8,7 @@
 #include <absl/strings/str_format.h>
 
 #include "index/encoding/attribute_layout.h"
+#include "index/encoding/index_space.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
 #include "index/encoding/residual_format.h"
@@ -46,6 +47,11 @@ absl::Status ValidateFields(const pb::Codec& proto) {
   if (!proto.center().empty()) {
     RETURN_IF_ERROR(CheckRange("the size of center", proto.center_size(), proto.dimension(),
                                proto.dimension()));
+  }
+  if (proto.has_index_space() &&
+      (proto.metric() != kInnerProduct ||
+       !std::ranges::equal(proto.center(), proto.index_space().center()))) {
+    return absl::InvalidArgumentError("index_space needs the metric ip and the codec's center");
   }
   for (const pb::AttributeColumn& column : proto.attributes()) {
     if (!IsValidAttributeColumn(column)) {
@@ -136,19 +142,10 @@ absl::StatusOr<pb::Codec> ChooseShape(size_t dimension, const CodecOptions& opti
   return proto;
 }
 
-// Sets `center` if the mean of `sample` is many times longer than the rows' offsets from it.
-void SetDistantCenter(MatrixView sample, pb::Codec& proto) {
-  constexpr double kMinNormRatio = 8;
-  std::vector<float> mean(sample.dimension());
-  ComputeMean(sample, mean);
-  double variance = 0;
-  for (size_t row = 0; row < sample.row_count(); ++row) {
-    variance +=
-        ComputeSquaredDistance(sample.row(row), mean) / static_cast<double>(sample.row_count());
-  }
-  if (ComputeSquaredNorm(mean) > kMinNormRatio * kMinNormRatio * variance) {
-    proto.mutable_center()->Assign(mean.begin(), mean.end());
-  }
+void SetIndexSpace(const pb::IndexSpace& space, pb::Codec& proto) {
+  if (space.center().empty()) return;
+  *proto.mutable_center() = space.center();
+  *proto.mutable_index_space() = space;
 }
 
 float ComputeMedianNorm(MatrixView sample) {
@@ -173,6 +170,7 @@ pb::Codec MakeValueListProto(pb::Codec proto) {
 struct Codec::State {
   pb::Codec proto;
   ListLayout layout;
+  IndexSpace index_space;
   std::vector<Transform> transforms;  // Views of `proto`.
   std::optional<Codec> value_list_codec;
   std::optional<Codec> precise_list_codec;
@@ -181,6 +179,8 @@ struct Codec::State {
 absl::StatusOr<Codec> Codec::FromProto(const pb::Codec& proto) {
   RETURN_IF_ERROR(ValidateFields(proto));
   auto state = std::make_shared<State>(proto, ComputeListLayout(proto));
+  ASSIGN_OR_RETURN(state->index_space,
+                   IndexSpace::FromProto(proto.index_space(), proto.dimension()));
   for (const pb::Transform& message : state->proto.transforms()) {
     ASSIGN_OR_RETURN(const Transform transform,
                      Transform::Create(message, proto.metric(), proto.dimension()));
@@ -217,8 +217,11 @@ const ListLayout& Codec::layout() const { return state_->layout; }
 
 std::span<const Transform> Codec::transforms() const { return state_->transforms; }
 
+const IndexSpace& Codec::index_space() const { return state_->index_space; }
+
 std::span<const float> Codec::GetDistanceOrigin() const {
-  if (encoding() != kRawEncoding || metric() != kInnerProduct) return {};
+  if (metric() != kInnerProduct) return {};
+  if (encoding() == kResidualEncoding) return ToProto().index_space().center();
   return ToProto().center();
 }
 
@@ -229,12 +232,13 @@ double Codec::GetBitsPerDimension() const {
 absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options) {
   if (sample.row_count() == 0) return absl::InvalidArgumentError("sample has no rows");
   ASSIGN_OR_RETURN(pb::Codec proto, ChooseShape(sample.dimension(), options));
-  if (options.metric == kInnerProduct) {
-    SetDistantCenter(sample, proto);
-    proto.set_median_norm(ComputeMedianNorm(sample));
-  }
+  ASSIGN_OR_RETURN(const IndexSpace space,
+                   IndexSpace::FromProto(options.index_space, sample.dimension()));
+  const Matrix rows = space.MapRoutedRows(sample);
+  SetIndexSpace(options.index_space, proto);
+  if (options.metric == kInnerProduct) proto.set_median_norm(ComputeMedianNorm(rows));
   if (options.encoding == kResidualEncoding) {
-    for (pb::Transform& transform : TrainTransforms(sample, options.seed, options.thread_count)) {
+    for (pb::Transform& transform : TrainTransforms(rows, options.seed, options.thread_count)) {
       *proto.add_transforms() = std::move(transform);
     }
   }
@@ -243,7 +247,7 @@ absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options)
 
 absl::StatusOr<Codec> ResizeCodec(const Codec& trained, const CodecOptions& options) {
   ASSIGN_OR_RETURN(pb::Codec proto, ChooseShape(trained.dimension(), options));
-  *proto.mutable_center() = trained.ToProto().center();
+  SetIndexSpace(trained.ToProto().index_space(), proto);
   proto.set_median_norm(trained.ToProto().median_norm());
   if (options.encoding == kResidualEncoding) {
     *proto.mutable_transforms() = trained.ToProto().transforms();

@@ -25,6 +25,7 @@ inline constexpr size_t kMaxListBytes = size_t{1} << 20;
 inline constexpr size_t kMaxListCapacity = 65'535;
 inline constexpr double kMaxBitsPerDimension = 12;
 
+class IndexSpace;
 struct ListHeader;
 struct ListLayout;
 class Transform;
@@ -39,6 +40,8 @@ class Codec {
   // If not empty, a scan omits the query's distance to this vector from every distance, since
   // float32 could not resolve their differences otherwise.
   std::span<const float> GetDistanceOrigin() const;
+  // Encoders and scanners apply it themselves. Routers and group blocks take mapped queries.
+  const IndexSpace& index_space() const;
 
   Metric metric() const { return ToProto().metric(); }
   size_t dimension() const { return ToProto().dimension(); }
@@ -83,6 +86,8 @@ struct CodecOptions {
   uint64_t seed = 0;
   size_t thread_count = 1;
   google::protobuf::RepeatedPtrField<pb::AttributeColumn> attributes;
+  // See FitIndexSpace. ResizeCodec ignores it.
+  pb::IndexSpace index_space;
 };
 
 // Fits a codec to `sample`, a uniform sample of at least one canonical base vector. The result does

@@ -11,6 +11,7 @@
 #include <Eigen/Core>
 
 #include "index/encoding/direction_quantizer.h"
+#include "index/encoding/index_space.h"
 #include "index/encoding/residual_format.h"
 #include "index/encoding/transform.h"
 #include "util/portable_math.h"
@@ -217,7 +218,8 @@ std::vector<float> WriteFactors(const Codec& codec, const Residuals& residuals,
 
 }  // namespace
 
-ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, char* list) {
+ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView rows, char* list) {
+  const Matrix vectors = codec.index_space().MapRows(rows);
   const ListLayout& layout = codec.layout();
   ResidualHeader header;
   const VectorXf mean = ComputeTrimmedMean(vectors);

@@ -7,7 +7,7 @@
 namespace flashvec {
 
 // Writes the codes, factors, reference point and field table for 1 to codec.list_capacity()
-// `vectors` into the zeroed `list`, and returns their header. See residual_format.h.
-ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, char* list);
+// `rows` into the zeroed `list`, and returns their header. See residual_format.h.
+ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView rows, char* list);
 
 }  // namespace flashvec

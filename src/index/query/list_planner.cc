@@ -37,7 +37,7 @@ void ListPlanner::Start(const RoutingData& routing, const QuerySpec& query,
   doubles_lists_ = false;
   precise_partition_count_ = 0;
   const ProbeModel& model = *routing.probe_model;
-  FindNearestGroups(*routing.router, query.vector, nearest_groups_);
+  FindNearestGroups(*routing.router, routing.MapQuery(query.vector), nearest_groups_);
   difficulty_ = model.PredictDifficulty(nearest_groups_);
   anchor_distance_ = ComputeAffinities(model.proto().anchors(), routing.router->metric(),
                                        query.vector, affinities_);

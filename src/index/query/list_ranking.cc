@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "index/attributes/attribute_dictionary.h"
+#include "index/encoding/index_space.h"
 
 namespace flashvec {
 namespace {
@@ -39,6 +40,11 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
 
 }  // namespace
 
+std::span<const float> RoutingData::MapQuery(std::span<const float> query) const {
+  thread_local std::vector<float> buffer;
+  return index_space == nullptr ? query : index_space->MapQuery(query, buffer);
+}
+
 RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& codec) {
   const auto value_group_count = std::ranges::count_if(codec.ToProto().attributes(), HasValueLists);
   return {.vector_count = manifest.vector_count(),
@@ -47,12 +53,13 @@ RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& 
           .promise = &manifest.promise(),
           .has_distance_errors = codec.encoding() != kRawEncoding,
           .precise_codec = codec.GetPreciseListCodec(),
-          .precise_group = static_cast<uint32_t>(value_group_count)};
+          .precise_group = static_cast<uint32_t>(value_group_count),
+          .index_space = &codec.index_space()};
 }
 
 void ListRanking::Start(const RoutingData& routing, std::span<const float> query,
                         const ShardList& homes, const RankingOptions& options) {
-  cover_ = FindCandidateGroups(routing, query, homes, options, groups_);
+  cover_ = FindCandidateGroups(routing, routing.MapQuery(query), homes, options, groups_);
   has_all_groups_ = groups_.size() == (options.value_group ? routing.router->partition_count()
                                                            : routing.router->group_count());
   candidates_.clear();

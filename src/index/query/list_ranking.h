@@ -15,6 +15,9 @@ namespace flashvec {
 
 // The parts of a version that every node holds.
 struct RoutingData {
+  // Returns the canonical `query` as `router` takes it. Valid until the next call on this thread.
+  std::span<const float> MapQuery(std::span<const float> query) const;
+
   const Router* router = nullptr;
   const ProbeModel* probe_model = nullptr;
   const ShardMap* shard_map = nullptr;
@@ -27,6 +30,8 @@ struct RoutingData {
   // Codec::GetPreciseListCodec, and the RankingOptions::value_group of those lists.
   const Codec* precise_codec = nullptr;
   uint32_t precise_group = 0;
+  // Null stands for the identity.
+  const IndexSpace* index_space = nullptr;
 };
 
 // The result points into both arguments, and lacks the router, the probe model and the shard map.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "index/attributes/group_summary.h"
+#include "index/encoding/index_space.h"
 
 namespace flashvec {
 namespace {
@@ -25,8 +26,9 @@ size_t ComputeShardLimit(size_t result_count, uint64_t weight, uint64_t total_we
 void ShardTask::ScoreBlocks(const Codec& codec, float redundancy_penalty,
                             std::span<const float> query,
                             std::span<const GroupBlock* const> blocks) {
-  ScoreGroups(codec.metric(), query, blocks, GetCandidateLimit(), candidates,
-              {redundancy_penalty, codec.list_capacity()});
+  thread_local std::vector<float> buffer;
+  ScoreGroups(codec.metric(), codec.index_space().MapQuery(query, buffer), blocks,
+              GetCandidateLimit(), candidates, {redundancy_penalty, codec.list_capacity()});
   if (filter != nullptr) {
     EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares);
   }

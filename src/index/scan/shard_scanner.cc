@@ -8,6 +8,7 @@
 
 #include <absl/log/check.h>
 
+#include "index/encoding/index_space.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/raw_encoding.h"
 #include "index/encoding/residual_error.h"
@@ -60,6 +61,7 @@ bool ShouldCountRejectedRows(const EntrySelector& eligible, const EntrySelector&
 struct ShardScanner::State {
   const Codec* codec = nullptr;
   std::vector<float> query;
+  std::vector<float> mapped_query;
   size_t limit = 0;
   const CodeFilter* filter = nullptr;
   bool estimates_errors = false;
@@ -109,7 +111,8 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   float* distances = state_->selector.ReserveDistances(header.entry_count);
   if (codec.encoding() == kResidualEncoding) {
     if (std::exchange(state_->scorer_codec, &codec) != &codec) {
-      state_->residual_scorer.Reset(codec, state_->query);
+      state_->residual_scorer.Reset(
+          codec, codec.index_space().MapQuery(state_->query, state_->mapped_query));
     }
     state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
     if (state_->estimates_errors) {
