@@ -1,10 +1,13 @@
 """Checks the recall promise and the cost of filtered queries against an independent exact search.
 
-Adds three attributes to a dataset, and builds it on a local cluster in --directory:
+Adds six attributes to a dataset, and builds it on a local cluster in --directory:
 
   price    independent of the vectors, and uniform from 0 to 9,999
   country  independent, with values for 50%, 10%, 1% and 0.01% of the rows
   topic    from 0 to 9,999 in the order of ten k-means cells, so a range is far from most queries
+  active   independent, and true for 90%
+  brand    independent, with 1,000 values of Zipf-distributed shares
+  tags     independent lists of up to 3 of 1,000 values
 
 Prints one row for each filter, and the audit's figure for all. The exit status is 1 if a filter
 has a mean recall below the target. With an index in --directory, the build is skipped.
@@ -37,10 +40,12 @@ from flashvec.v1.search_pb2 import SearchRequest, SearchResponse
 
 VALUE_COUNT = 10_000
 CELL_COUNT = 10
+ACTIVE_SHARE = 0.9
+BRAND_COUNT = TAG_COUNT = 1000
 MIN_K, MAX_K = 1000, 3000
 SHARES = {"us": 0.5, "de": 0.1, "nz": 0.01, "va": 0.0001, "none": 0.0}
 OTHER_COUNTRY_COUNT = 50
-HEADER = "filter                      share recall  error   tail   lists      MB   ratio"
+HEADER = "  share recall  error   tail   lists      MB   ratio filter"
 
 
 def create_attributes(base: np.ndarray) -> dict[str, np.ndarray]:
@@ -58,20 +63,40 @@ def create_attributes(base: np.ndarray) -> dict[str, np.ndarray]:
         "price": generator.integers(VALUE_COUNT, size=len(base)),
         "country": generator.choice(list(shares), len(base), p=list(shares.values())),
         "topic": ranks * VALUE_COUNT // len(base),
+        "active": generator.random(len(base)) < ACTIVE_SHARE,
+        "brand": np.exp(generator.random(len(base)) * np.log(BRAND_COUNT + 1)).astype(int),
+        # A negative element is omitted.
+        "tags": generator.integers(-TAG_COUNT, TAG_COUNT, (len(base), 3)),
     }
 
 
 def list_filters(attributes: dict[str, np.ndarray]) -> list[tuple[Filter, np.ndarray]]:
     """Returns each filter with the mask of its rows. The first has no condition."""
     filters: list[tuple[Filter, np.ndarray]] = [({}, attributes["price"] >= 0)]
-    for name, values in attributes.items():
+    for name in ("price", "country", "topic"):
+        values = attributes[name]
         for country, share in SHARES.items():
             if name == "country":
                 filters.append(({name: country}, values == country))
             else:
                 bound = round(share * VALUE_COUNT)
                 filters.append(({name: {"$lt": bound}}, values < bound))
-    return filters
+    brand, tags, price = 200, [3, 7], VALUE_COUNT // 10
+    is_cheap, has_tag = attributes["price"] < price, np.isin(attributes["tags"], tags).any(axis=1)
+    return [
+        *filters,
+        ({"active": False}, ~attributes["active"]),
+        ({"brand": 1}, attributes["brand"] == 1),
+        ({"brand": brand, "price": {"$lt": price}}, (attributes["brand"] == brand) & is_cheap),
+        ({"tags": {"$in": tags}}, has_tag),
+        (
+            {
+                "active": True,
+                "$or": [{"country": "us"}, {"tags": {"$in": tags}}, {"price": {"$lt": price}}],
+            },
+            attributes["active"] & ((attributes["country"] == "us") | has_tag | is_cheap),
+        ),
+    ]
 
 
 def build_index(
@@ -82,7 +107,11 @@ def build_index(
         return
     input_path = options.directory / "input.parquet"
     embeddings = pa.FixedSizeListArray.from_arrays(base.ravel(), base.shape[1])
-    pq.write_table(pa.table({"embedding": embeddings, **attributes}), input_path, 50_000)
+    is_tag = attributes["tags"] >= 0
+    tags = pa.ListArray.from_arrays([0, *is_tag.sum(axis=1).cumsum()], attributes["tags"][is_tag])
+    pq.write_table(
+        pa.table({"embedding": embeddings, **attributes, "tags": tags}), input_path, 50_000
+    )
     build = run_flashvec(
         options.binary, "--config", options.directory / "cluster.toml", "build", INDEX,
         "--input", input_path, "--metric", options.metric,
@@ -148,10 +177,11 @@ def check_index(options: argparse.Namespace) -> bool:
                 unfiltered_bytes = byte_counts.mean()
             has_passed &= bool(recalls.mean() >= TARGET)
             print(
-                f"{json.dumps(conditions):25} {mask.mean():7.2%} {recalls.mean():.4f}",
+                f"{mask.mean():7.2%} {recalls.mean():.4f}",
                 f"{recalls.std() / np.sqrt(len(recalls)):.4f}",
                 f"{np.mean(recalls < TARGET - 0.1 - 1e-9):6.2%} {lists.mean():7.0f}",
                 f"{byte_counts.mean() / 1e6:7.3f} {byte_counts.mean() / unfiltered_bytes:7.2f}",
+                json.dumps(conditions),
                 flush=True,
             )
     report_audit(node["http_address"], timeout_s=60)

@@ -46,7 +46,8 @@ class LoadRun {
         .model_tag = options_.model_tag,
         .version = options_.version,
         .skip_search = options_.skip_search,
-        .filter = options_.filter};
+        .filter = options_.filter,
+        .return_attributes = options_.return_attributes};
     outcome.send_delay = GetTimeSinceScheduled(outcome.request);
     transport_.SearchAsync(query, [this, &outcome, on_finished](SearchResult result) {
       Record(std::move(result), outcome);

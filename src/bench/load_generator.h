@@ -20,6 +20,7 @@ struct LoadOptions {
   uint64_t version = 0;
   bool skip_search = false;
   std::vector<FilterCondition> filter;
+  std::vector<std::string> return_attributes;
   Duration timeout = std::chrono::milliseconds(20);
   // Threads that send an open-loop schedule.
   size_t thread_count = 1;

@@ -91,6 +91,7 @@ void AddStatusCommands(CommandLine& command_line);
 void AddBuildCommands(CommandLine& command_line);
 void AddAdminCommands(CommandLine& command_line);
 void AddVerifyCommands(CommandLine& command_line);
+void AddDescribeCommand(CommandLine& command_line);
 void AddSearchCommand(CommandLine& command_line);
 void AddWriteCommands(CommandLine& command_line);
 void AddGenerateCommand(CommandLine& command_line);

@@ -40,6 +40,7 @@ int main(int argc, char** argv) {
   flashvec::AddBuildCommands(command_line);
   flashvec::AddAdminCommands(command_line);
   flashvec::AddVerifyCommands(command_line);
+  flashvec::AddDescribeCommand(command_line);
   flashvec::AddSearchCommand(command_line);
   flashvec::AddWriteCommands(command_line);
   flashvec::AddGenerateCommand(command_line);

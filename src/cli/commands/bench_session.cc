@@ -262,6 +262,7 @@ LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
           .version = options_.query.version,
           .skip_search = options_.is_control,
           .filter = options_.query.filter,
+          .return_attributes = options_.query.return_attributes,
           .timeout = options_.timeout.value_or(default_timeout),
           .thread_count = options_.thread_count,
           .scored_query_count = scored_query_count_,

@@ -20,20 +20,23 @@ namespace {
 constexpr std::string_view kOperatorNames[] = {"$eq",  "$ne", "$in",  "$nin",   "$lt",
                                                "$lte", "$gt", "$gte", "$exists"};
 
-absl::StatusOr<AttributeValue> ParseValue(const Json& value) {
-  if (value.is_boolean()) return value.get<bool>();
-  if (value.is_string()) return value.get<std::string>();
-  if (value.is_number_float()) {
-    const auto number = value.get<double>();
-    if (std::abs(number) < 0x1p53 && number == std::trunc(number)) return value.get<int64_t>();
-    return number;
+absl::Status ParseValue(const Json& value, AttributeValue& result) {
+  const double number = value.is_number() ? value.get<double>() : 0;
+  if (value.is_boolean()) {
+    result = value.get<bool>();
+  } else if (value.is_string()) {
+    result = value.get<std::string>();
+  } else if (value.is_number_float() &&
+             (std::abs(number) >= 0x1p53 || number != std::trunc(number))) {
+    result = number;
+  } else if (value.is_number() && (!value.is_number_unsigned() || value.get<int64_t>() >= 0)) {
+    result = value.get<int64_t>();
+  } else {
+    return absl::InvalidArgumentError(
+        absl::StrCat("a value is ", value.is_structured() ? "nested" : value.dump(),
+                     "; expected a string, a signed 64-bit integer, a float or a boolean"));
   }
-  if (value.is_number() && (!value.is_number_unsigned() || value.get<int64_t>() >= 0)) {
-    return value.get<int64_t>();
-  }
-  return absl::InvalidArgumentError(
-      absl::StrCat("a value is ", value.is_structured() ? "nested" : value.dump(),
-                   "; expected a string, a signed 64-bit integer, a float or a boolean"));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<FilterCondition> ParseCondition(const std::string& attribute, std::string_view name,
@@ -45,12 +48,12 @@ absl::StatusOr<FilterCondition> ParseCondition(const std::string& attribute, std
   }
   FilterCondition condition{attribute, static_cast<FilterOperator>(entry - kOperatorNames + 1)};
   if (condition.op != FilterOperator::kIn && condition.op != FilterOperator::kNotIn) {
-    ASSIGN_OR_RETURN(condition.values.emplace_back(), ParseValue(operand));
+    RETURN_IF_ERROR(ParseValue(operand, condition.values.emplace_back()));
     return condition;
   }
   if (!operand.is_array()) return absl::InvalidArgumentError(absl::StrCat(name, " needs an array"));
   for (const Json& value : operand) {
-    ASSIGN_OR_RETURN(condition.values.emplace_back(), ParseValue(value));
+    RETURN_IF_ERROR(ParseValue(value, condition.values.emplace_back()));
   }
   return condition;
 }
@@ -101,8 +104,8 @@ absl::StatusOr<Conditions> ParseConjunction(const Json& object, size_t depth) {
   Conditions conditions;
   for (const auto& item : object.items()) {
     const auto add_condition = [&](std::string_view name, const Json& operand) {
-      const auto condition = ParseCondition(item.key(), name, operand);
-      if (condition.ok()) conditions.push_back(*condition);
+      auto condition = ParseCondition(item.key(), name, operand);
+      if (condition.ok()) conditions.push_back(std::move(*condition));
       return AddContext(condition.status(), absl::StrCat("attribute '", item.key(), "'"));
     };
     if (item.key() == "$and" || item.key() == "$or" || item.key() == "$not") {

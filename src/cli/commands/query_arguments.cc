@@ -29,6 +29,12 @@ void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
       },
       R"(Conditions on attributes, such as {"country": "us", "price": {"$lt": 50}})");
   command
+      .add_option("--return-attributes", arguments.return_attributes,
+                  "The comma-separated attributes whose values each answer has")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->default_str("");
+  command
       .add_option("--version", arguments.version,
                   "A canary or standby version to query instead of the served one")
       ->check(CLI::PositiveNumber)

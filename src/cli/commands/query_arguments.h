@@ -20,6 +20,7 @@ struct QueryArguments {
   std::string model_tag;
   uint64_t version = 0;
   std::vector<FilterCondition> filter;
+  std::vector<std::string> return_attributes;
   std::string queries_file;
   std::string embedding_column;
   uint64_t max_query_count = std::numeric_limits<uint32_t>::max();

@@ -113,6 +113,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
       .filter = arguments.query.filter,
       .min_revision = arguments.min_revision,
       .allow_below_target = arguments.allows_below_target};
+  query.return_attributes = arguments.query.return_attributes;
   std::deque<std::future<TimedResult>> pending_results;
   size_t failed_count = 0;
   absl::Status first_error;

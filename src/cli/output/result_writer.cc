@@ -19,6 +19,7 @@
 #include <parquet/arrow/writer.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/output/attribute_output.h"
 #include "dataset/arrow_status.h"
 #include "util/status_macros.h"
 
@@ -27,6 +28,10 @@ namespace {
 
 std::string FormatError(const SearchResult& result) {
   return absl::StrCat(GetErrorCodeName(result.code), ": ", result.error_message);
+}
+
+std::string FormatJson(const nlohmann::ordered_json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 struct Detail {
@@ -80,13 +85,15 @@ class JsonLinesWriter final : public ResultWriter {
       }
       line += R"(,"distances":)";
       AppendJsonArray<float>(result.distances, line);
+      if (const auto attributes = result.DecodeAttributes(); !attributes.empty()) {
+        absl::StrAppend(&line, R"(,"attributes":)",
+                        FormatJson(ConvertAttributesToJson(attributes)));
+      }
       if (fields_.has_below_target_flag) {
         absl::StrAppend(&line, R"(,"is_below_target":)", result.is_below_target ? "true" : "false");
       }
     } else {
-      absl::StrAppend(&line, R"(,"error":)",
-                      nlohmann::json(FormatError(result))
-                          .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+      absl::StrAppend(&line, R"(,"error":)", FormatJson(FormatError(result)));
     }
     file_ << line << "}\n";
     return GetStreamStatus();
@@ -136,7 +143,9 @@ class ParquetWriter final : public ResultWriter {
     if (fields_.has_below_target_flag) {
       RETURN_IF_ERROR(FromArrow(AppendBelowTargetFlag(row.result)));
     }
-    buffered_value_count_ += row.result.ids.size() + 1;
+    RETURN_IF_ERROR(FromArrow(AppendReturnedAttributes(row.result)));
+    buffered_value_count_ +=
+        row.result.ids.size() + 1 + row.result.serialized_attributes.size() / sizeof(uint64_t);
     if (buffered_value_count_ < kRowGroupValueCount) return absl::OkStatus();
     return FromArrow(WriteRowGroup());
   }
@@ -171,6 +180,23 @@ class ParquetWriter final : public ResultWriter {
   arrow::Status AppendBelowTargetFlag(const SearchResult& result) {
     auto* flags = rows_->GetFieldAs<arrow::BooleanBuilder>(rows_->num_fields() - 1);
     return result.ok() ? flags->Append(result.is_below_target) : flags->AppendNull();
+  }
+
+  // The first answer determines the type of the column.
+  arrow::Status AppendReturnedAttributes(const SearchResult& result) {
+    v1::SearchResponse response;
+    if (!response.ParseFromString(result.serialized_attributes) || response.attributes().empty()) {
+      return attributes_ != nullptr ? attributes_->AppendNull() : arrow::Status::OK();
+    }
+    const auto type = GetArrowType(response.attributes());
+    if (attributes_ == nullptr && writer_ == nullptr) {
+      ARROW_ASSIGN_OR_RAISE(attributes_, arrow::MakeBuilder(type));
+      ARROW_RETURN_NOT_OK(attributes_->AppendNulls(rows_->GetField(kQueryIndex)->length() - 1));
+    }
+    if (attributes_ == nullptr || !attributes_->type()->Equals(type)) {
+      return arrow::Status::Invalid("the types of the attributes changed; repeat the command");
+    }
+    return AppendAttributes(result.DecodeAttributes(), *attributes_);
   }
 
   template <typename ValueBuilder, typename Value>
@@ -211,6 +237,11 @@ class ParquetWriter final : public ResultWriter {
       ARROW_ASSIGN_OR_RAISE(const auto ids, batch->column(kIds)->View(field->type()));
       ARROW_ASSIGN_OR_RAISE(batch, batch->SetColumn(kIds, field, ids));
     }
+    if (attributes_ != nullptr) {
+      ARROW_ASSIGN_OR_RAISE(const auto attributes, attributes_->Finish());
+      ARROW_ASSIGN_OR_RAISE(batch,
+                            batch->AddColumn(batch->num_columns(), "attributes", attributes));
+    }
     if (writer_ == nullptr) {
       const auto properties = parquet::WriterProperties::Builder().disable_dictionary()->build();
       ARROW_ASSIGN_OR_RAISE(
@@ -223,6 +254,7 @@ class ParquetWriter final : public ResultWriter {
 
   const ResultFields fields_;
   std::unique_ptr<arrow::RecordBatchBuilder> rows_;
+  std::unique_ptr<arrow::ArrayBuilder> attributes_;
   std::shared_ptr<arrow::io::FileOutputStream> file_;
   std::unique_ptr<parquet::arrow::FileWriter> writer_;
   size_t buffered_value_count_ = 0;
