@@ -65,6 +65,9 @@ class WrittenIndex:
             assert result.revision == self.revision
             assert len(np.intersect1d(result.ids, ids)) == len(result.ids) == min(k, len(ids))
             assert np.all(np.diff(result.distances) >= 0)
+            for name in options.get("return_attributes", []):
+                expected_values = [self.rows[i].get(name) for i in result.ids.tolist()]
+                assert result.attributes[name].tolist() == expected_values
         if len(ids) == 0:
             return results
 

@@ -133,7 +133,8 @@ absl::Status AddAttributeSummaries(const Codec& codec, std::string_view lists,
     ASSIGN_OR_RETURN(GroupBlock block, GroupBlock::Parse(codec.dimension(), bytes));
     const std::string_view group_lists = lists.substr(block.first_list().index * codec.list_bytes(),
                                                       block.list_count() * codec.list_bytes());
-    block.set_attribute_summary(SummarizeAttributes(codec, group_lists, value_column));
+    block.set_attribute_summary(
+        SummarizeAttributes(codec, group_lists, value_column, block.attribute_summary()));
     bytes = block.Serialize();
   }
   return absl::OkStatus();

@@ -14,7 +14,6 @@
 #include "build/stages/draft_manifest.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
-#include "index/attributes/attribute_dictionary.h"
 #include "index/clustering/clustering_options.h"
 #include "index/clustering/shard_design.h"
 #include "index/codec_selection/codec_selection.h"
@@ -78,8 +77,7 @@ ListBytes EstimateListBytes(uint64_t vector_count, const pb::Codec& codec,
                             const pb::ListSpace& space) {
   const double copy_bytes = kListSpaceMargin * codec.list_bytes() / codec.list_capacity() *
                             static_cast<double>(vector_count);
-  const double value_bytes = copy_bytes * kCopiesPerValueListColumn *
-                             std::ranges::count_if(codec.attributes(), HasValueLists);
+  const double value_bytes = copy_bytes * EstimateValueListCopies(codec);
   if (space.hot_entry_count() == 0) return {copy_bytes, value_bytes};
   // The size of the lists of the index that one entry of the sample stands for.
   const double entry_bytes = copy_bytes / static_cast<double>(space.row_count());

@@ -5,11 +5,11 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/space/row_sample.h"
+#include "build/stages/access_paths.h"
 #include "build/stages/attributes.h"
 #include "build/stages/precise_lists.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
-#include "build/stages/value_lists.h"
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
 #include "index/clustering/training_queries.h"
@@ -150,8 +150,12 @@ absl::Status RunTrainCodecTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample));
   pb::Codec proto = codec.ToProto();
   RETURN_IF_ERROR(CheckDistanceResolution(context, proto, sample.vectors));
-  ChooseValueLists(context.spec(), proto);
-  ChoosePreciseLists(context.spec(), context.layout().vector_count(), GetRawType(context), proto);
+  const auto choose_precise_lists = [&context](pb::Codec& result) {
+    ChoosePreciseLists(context.spec(), context.layout().vector_count(), GetRawType(context),
+                       result);
+  };
+  RETURN_IF_ERROR(ChooseValueLists(context.spec(), choose_precise_lists, proto));
+  choose_precise_lists(proto);
   return context.WriteMessage(pb::BLOB_CODEC, 0, proto);
 }
 

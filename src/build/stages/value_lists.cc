@@ -1,14 +1,17 @@
 #include "build/stages/value_lists.h"
 
 #include <algorithm>
+#include <array>
+#include <iterator>
 #include <map>
 #include <ranges>
 #include <utility>
 
-#include "build/stages/stage_products.h"
-#include "index/attributes/attribute_tuple.h"
-#include "index/attributes/code_filter.h"
-#include "index/codec_selection/codec_selection.h"
+#include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
+
+#include "index/attributes/group_summary.h"
+#include "index/attributes/value_frequencies.h"
 #include "index/kernels/cluster_refinement.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
@@ -16,17 +19,6 @@
 
 namespace flashvec {
 namespace {
-
-// Bounds the RAM for the lists' centroids and summaries.
-constexpr size_t kMaxValueListColumnCount = 3;
-// A range of integers covers many values, and needs fewer lists if these are divided by position.
-constexpr uint32_t kListsPerIntegerBand = 6;
-
-// Without these bits, far filters cannot reach the recall target; see journal/attribute-filters.md.
-constexpr double kAddedBitsPerDimension = 1.5;
-
-// Filters for at least this share of the rows cost little without value lists.
-constexpr double kMaxValueListRowShare = 0.35;
 
 using Rows = std::vector<uint32_t>;
 
@@ -67,17 +59,29 @@ std::vector<Rows> DivideByCentroids(MatrixView vectors, const Rows& rows, size_t
   return lists;
 }
 
+// The distinct rows of adjacent values.
+struct Band {
+  uint64_t min_code = 0;
+  uint64_t max_code = 0;
+  Rows rows;
+};
+
 // A value that fills a list is a band of its own.
-std::vector<Rows> SplitIntoBands(const std::map<uint64_t, Rows>& rows_by_code, size_t capacity,
+std::vector<Band> SplitIntoBands(const std::map<uint64_t, Rows>& rows_by_code, size_t capacity,
                                  size_t lists_per_band) {
-  std::vector<Rows> bands;
+  std::vector<Band> bands;
+  absl::flat_hash_set<uint32_t> band_rows;
   size_t free_count = 0;
   for (const auto& [code, rows] : rows_by_code) {
     if (rows.size() > free_count || rows.size() >= capacity) {
-      bands.emplace_back();
+      bands.push_back({.min_code = code});
+      band_rows.clear();
       free_count = rows.size() >= capacity ? rows.size() : capacity * lists_per_band;
     }
-    bands.back().insert(bands.back().end(), rows.begin(), rows.end());
+    bands.back().max_code = code;
+    for (const uint32_t row : rows) {
+      if (band_rows.insert(row).second) bands.back().rows.push_back(row);
+    }
     free_count -= rows.size();
   }
   return bands;
@@ -85,13 +89,14 @@ std::vector<Rows> SplitIntoBands(const std::map<uint64_t, Rows>& rows_by_code, s
 
 void AppendGroup(const Codec& codec, uint32_t partition, MatrixView vectors,
                  std::vector<Rows>& lists, std::vector<EntryProposal>& proposals,
-                 PartitionLayout& layout) {
-  // A group must have a list, even if a compaction has removed all rows of the partition.
+                 PartitionLayout& layout, std::string_view packed_code_bounds = {}) {
+  // A group must have a list, even if the partition has no row for it.
   if (lists.empty()) lists.emplace_back();
   const Cells cells = MakeColdListCells(codec.metric(), vectors, lists, lists);
-  const GroupBlock block({partition, static_cast<uint32_t>(layout.list_members.size())},
-                         CentroidBlock(GetPairFunction(codec.metric()), cells),
-                         std::vector<uint16_t>(lists.size()));
+  GroupBlock block({partition, static_cast<uint32_t>(layout.list_members.size())},
+                   CentroidBlock(GetPairFunction(codec.metric()), cells),
+                   std::vector<uint16_t>(lists.size()));
+  if (!packed_code_bounds.empty()) block.set_attribute_summary(packed_code_bounds);
   layout.group_blocks.push_back(block.Serialize());
   for (const Rows& rows : lists) {
     Rows& members = layout.list_members.emplace_back();
@@ -102,40 +107,21 @@ void AppendGroup(const Codec& codec, uint32_t partition, MatrixView vectors,
   }
 }
 
-// False if every filter on it would match too many rows, as for a boolean that is true for half.
-bool CanUseValueLists(const pb::AttributeColumn& column) {
-  if (IsListColumn(column)) return false;
-  for (uint64_t code = 1; code <= column.max_code(); ++code) {
-    const auto count = static_cast<double>(std::ranges::count(column.quantiles(), code));
-    if (count < kMaxValueListRowShare * column.quantiles_size()) return true;
+// Returns the smallest and the largest code in `band` that one of `rows` has.
+std::array<uint64_t, 2> FindCodeBounds(
+    const Band& band, const Rows& rows,
+    absl::FunctionRef<std::span<const uint64_t>(uint32_t)> get_codes) {
+  std::array<uint64_t, 2> bounds = {band.max_code, band.min_code};
+  for (const uint32_t row : rows) {
+    for (const uint64_t code : get_codes(row)) {
+      if (code < band.min_code || code > band.max_code) continue;
+      bounds = {std::min(bounds[0], code), std::max(bounds[1], code)};
+    }
   }
-  return false;
+  return bounds;
 }
 
 }  // namespace
-
-void ChooseValueLists(const pb::BuildSpec& spec, pb::Codec& codec) {
-  size_t column_count = 0;
-  for (pb::AttributeColumn& column : *codec.mutable_attributes()) {
-    if (column.name() != spec.input_options().selective_attribute()) continue;
-    column.set_is_selective(true);
-    column.set_lists_per_band(1);
-    ++column_count;
-  }
-  const double spare_copies =
-      ComputeAffordableCopies(codec) * 2 / std::max(2U, spec.replica_count()) -
-      GetClusteringOptions(spec, codec).copies;
-  for (pb::AttributeColumn& column : *codec.mutable_attributes()) {
-    if (column.is_selective() || !CanUseValueLists(column)) continue;
-    ++column_count;
-    if (column_count > kMaxValueListColumnCount) break;
-    if (kCopiesPerValueListColumn * column_count > spare_copies) break;
-    column.set_lists_per_band(IsNumericType(GetColumnType(column)) ? kListsPerIntegerBand : 1);
-  }
-  if (std::ranges::any_of(codec.attributes(), HasValueLists)) {
-    RaiseValueListPrecision(kAddedBitsPerDimension, codec);
-  }
-}
 
 void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors,
                       std::span<const uint64_t> attribute_codes,
@@ -146,18 +132,28 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
     if (!HasValueLists(columns[column]) || layout.list_members.empty()) continue;
     const size_t codes_per_row = CountCodesPerRow(columns);
     const size_t first_index = GetFirstCodeIndex(columns, column);
+    const auto get_codes = [&](uint32_t row) {
+      return GetScalarCodes(columns[column],
+                            attribute_codes.subspan(row * codes_per_row + first_index));
+    };
+    const ValueFrequencies frequencies(columns[column]);
     std::map<uint64_t, Rows> rows_by_code;
     for (const EntryProposal& entry : proposals) {
       if (!entry.is_primary) continue;
-      const uint64_t code = attribute_codes[entry.row * codes_per_row + first_index];
-      // No filter matches a null, but a group must have a list.
-      if (code > 0 || rows_by_code.empty()) rows_by_code[code].push_back(entry.row);
+      for (const uint64_t code : get_codes(entry.row)) {
+        if (!frequencies.frequent_shares.contains(code)) rows_by_code[code].push_back(entry.row);
+      }
     }
     std::vector<Rows> lists;
-    for (Rows& band : SplitIntoBands(rows_by_code, capacity, columns[column].lists_per_band())) {
-      AppendClusters(vectors, band, capacity, lists);
+    std::vector<uint64_t> code_bounds;
+    for (Band& band : SplitIntoBands(rows_by_code, capacity, columns[column].lists_per_band())) {
+      AppendClusters(vectors, band.rows, capacity, lists);
+      for (const Rows& rows : std::span(lists).subspan(code_bounds.size() / 2)) {
+        std::ranges::copy(FindCodeBounds(band, rows, get_codes), std::back_inserter(code_bounds));
+      }
     }
-    AppendGroup(codec, partition, vectors, lists, proposals, layout);
+    AppendGroup(codec, partition, vectors, lists, proposals, layout,
+                PackCodeBounds(columns[column], code_bounds));
   }
 }
 

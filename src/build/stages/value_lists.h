@@ -6,18 +6,14 @@
 #include <span>
 #include <vector>
 
-#include "flashvec/internal/build.pb.h"
 #include "index/clustering/list_clustering.h"
 #include "index/encoding/codec.h"
 
 namespace flashvec {
 
-// Gives value lists to the selective attribute of `spec`, and then to other attributes of `codec`
-// as far as the flash budget allows.
-void ChooseValueLists(const pb::BuildSpec& spec, pb::Codec& codec);
-
 // Appends the lists and their group blocks to `layout`, and their entries to `proposals`.
-// `attribute_codes` are [row of `vectors`, attribute].
+// `attribute_codes` are those of AppendAttributeCodes for each of `vectors`. The attribute summary
+// of each block has only the code bounds, until AddAttributeSummaries completes it.
 void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors,
                       std::span<const uint64_t> attribute_codes,
                       std::vector<EntryProposal>& proposals, PartitionLayout& layout);

@@ -314,6 +314,14 @@ std::span<const uint64_t> GetLongList(const pb::AttributeColumn& column, uint64_
       .subspan(index == 0 ? 0 : ends[index - 1]);
 }
 
+std::span<const uint64_t> GetScalarCodes(const pb::AttributeColumn& column,
+                                         std::span<const uint64_t> codes) {
+  if (!IsListColumn(column)) return codes.first(codes[0] > 0 ? 1 : 0);
+  if (codes[0] != kInlineListCode) return GetLongList(column, codes[0]);
+  const std::span<const uint64_t> slots = codes.subspan(1, column.list_values().slot_count());
+  return {slots.begin(), std::ranges::find(slots, 0)};
+}
+
 void AppendAttributeCodes(const AttributeColumns& columns, std::string_view tuple,
                           std::vector<uint64_t>& codes) {
   for (const pb::AttributeColumn& column : columns) {

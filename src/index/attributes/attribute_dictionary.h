@@ -92,6 +92,11 @@ std::string DecodeKey(const pb::AttributeColumn& column, uint64_t code);
 // The element codes of the long list with the entry's `code`. Empty for any other code.
 std::span<const uint64_t> GetLongList(const pb::AttributeColumn& column, uint64_t code);
 
+// `codes` start with a row's code and slots. Returns the codes of its elements, or of its scalar
+// value, or none for a null.
+std::span<const uint64_t> GetScalarCodes(const pb::AttributeColumn& column,
+                                         std::span<const uint64_t> codes);
+
 // Appends CountCodesPerRow(columns) codes. `columns` were built from rows that include `tuple`.
 void AppendAttributeCodes(const AttributeColumns& columns, std::string_view tuple,
                           std::vector<uint64_t>& codes);

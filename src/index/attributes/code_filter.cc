@@ -4,6 +4,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/attributes/value_frequencies.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -72,6 +73,13 @@ void OrderConditions(std::span<const ColumnFilter> conditions, FilterNode& node)
            static_cast<double>(1 + condition.slot_count);
   });
   for (FilterNode& child : node.children) OrderConditions(conditions, child);
+}
+
+bool AcceptsFrequentValue(const pb::AttributeColumn& column, const ColumnFilter& condition) {
+  return condition.row_share > kMinFrequentShare / 2 &&
+         std::ranges::any_of(ValueFrequencies(column).frequent_shares, [&](const auto& entry) {
+           return condition.ContainsCode(entry.first);
+         });
 }
 
 }  // namespace
@@ -160,14 +168,14 @@ void CodeFilter::ChooseAccessPath(const AttributeColumns& columns) {
     return !conditions_[index].ranges.empty() || !is_bounded_by_ranges(conditions_[index]);
   });
   value_group_.reset();
-  value_group_share_ = 1;
   for (const uint32_t index : root_.condition_indices) {
     const ColumnFilter& condition = conditions_[index];
     if (!HasValueLists(columns[condition.column_index]) || !is_bounded_by_ranges(condition) ||
-        (value_group_ && condition.row_share >= value_group_share_)) {
+        (value_group_ && condition.row_share >= value_group_share()) ||
+        AcceptsFrequentValue(columns[condition.column_index], condition)) {
       continue;
     }
-    value_group_share_ = condition.row_share;
+    value_condition_index_ = index;
     value_group_ =
         std::count_if(columns.begin(), columns.begin() + condition.column_index, HasValueLists);
   }

@@ -94,8 +94,12 @@ class CodeFilter {
   // Among the groups of value lists that each partition has, the index of the one with the fewest
   // rows to read. Nothing if no group has all matching rows.
   std::optional<uint32_t> value_group() const { return value_group_; }
-  // The share of the rows that the conditions on its attribute accept, or else 1.
-  double value_group_share() const { return value_group_share_; }
+  // The condition that selects the lists of that group, or null.
+  const ColumnFilter* GetValueCondition() const {
+    return value_group_ ? &conditions_[value_condition_index_] : nullptr;
+  }
+  // Its share of the rows, or else 1.
+  double value_group_share() const { return value_group_ ? GetValueCondition()->row_share : 1; }
 
   // Whether no row of the lists can match.
   bool IsUnsatisfiable() const { return is_unsatisfiable_; }
@@ -127,7 +131,7 @@ class CodeFilter {
   FilterNode root_;
   bool is_unsatisfiable_ = false;
   std::optional<uint32_t> value_group_;
-  double value_group_share_ = 1;
+  uint32_t value_condition_index_ = 0;
   uint64_t revision_ = 0;
   std::vector<float> updated_shares_;
 };

@@ -4,7 +4,6 @@
 #include <array>
 #include <bit>
 #include <cmath>
-#include <ranges>
 #include <utility>
 
 #include <absl/base/prefetch.h>
@@ -214,13 +213,11 @@ struct GroupSummary {
     const auto value_column = summary[0] == 0 ? std::nullopt : std::optional(summary[0] - 1);
     if (summary.size() != layout.GetGroupBytes(block.list_count(), value_column)) return;
     bytes = summary.data();
-    for (const uint32_t index : filter.root().condition_indices) {
-      const ColumnFilter& column = filter.conditions()[index];
-      if (column.column_index != value_column || column.has_matching_updates) continue;
-      value_filter = &column;
-      code_bounds = bytes + layout.GetListOffset(block.list_count());
-      code_bits = layout.sections[column.column_index].code_bits;
-    }
+    const ColumnFilter* condition = filter.GetValueCondition();
+    if (condition == nullptr || condition->column_index != value_column) return;
+    value_filter = condition;
+    code_bounds = bytes + layout.GetListOffset(block.list_count());
+    code_bits = layout.sections[condition->column_index].code_bits;
   }
 
   void PrefetchList(const SummaryLayout& layout, ListId id) const {
@@ -372,8 +369,18 @@ std::vector<GroupSummary*> FindGroups(std::span<GroupSummary> groups,
 
 }  // namespace
 
+std::string PackCodeBounds(const pb::AttributeColumn& column,
+                           std::span<const uint64_t> code_bounds) {
+  const size_t code_bits = GetIdWidth(column.max_code());
+  std::string bytes(GetPackedIdBytes(code_bounds.size(), code_bits) + kPackedIdPadding, '\0');
+  for (size_t i = 0; i < code_bounds.size(); ++i)
+    WritePackedId(code_bounds[i], code_bits, i, bytes.data());
+  return bytes;
+}
+
 std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
-                                std::optional<int> value_column) {
+                                std::optional<int> value_column,
+                                std::string_view packed_code_bounds) {
   const size_t list_count = lists.size() / codec.list_bytes();
   const SummaryLayout layout(codec.ToProto().attributes());
   std::string summary(layout.GetGroupBytes(list_count, value_column), '\0');
@@ -383,16 +390,8 @@ std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
     const auto header = LoadUnaligned<ListHeader>(list);
     const Codec& list_codec = codec.GetListCodec(header);
     SummarizeList(list_codec, layout, list, &summary[layout.GetListOffset(index)]);
-    if (!value_column || header.entry_count == 0) continue;
-    const char* codes = list + list_codec.layout().attribute_offsets[*value_column];
-    const size_t code_bits = layout.sections[*value_column].code_bits;
-    const auto read_code = [&](size_t entry) { return ReadPackedId(codes, code_bits, entry); };
-    const auto entries = std::views::iota(0U, header.entry_count);
-    const auto [min_code, max_code] =
-        std::ranges::minmax(std::views::transform(entries, read_code));
-    WritePackedId(min_code, code_bits, 2 * index, &summary[layout.GetListOffset(list_count)]);
-    WritePackedId(max_code, code_bits, 2 * index + 1, &summary[layout.GetListOffset(list_count)]);
   }
+  summary.replace(layout.GetListOffset(list_count), packed_code_bounds.size(), packed_code_bounds);
   return summary;
 }
 

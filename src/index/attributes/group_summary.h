@@ -15,10 +15,15 @@
 
 namespace flashvec {
 
+// `code_bounds` has the smallest and the largest code for which each list has its entries.
+std::string PackCodeBounds(const pb::AttributeColumn& column,
+                           std::span<const uint64_t> code_bounds);
+
 // `lists` are the concatenated lists of one group, from EncodeList. `value_column` is set for the
-// value lists of that attribute.
+// value lists of that attribute, which also have a result of PackCodeBounds.
 std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
-                                std::optional<int> value_column);
+                                std::optional<int> value_column,
+                                std::string_view packed_code_bounds = {});
 
 // Replaces `shares` with the expected eligible entries of each of `lists`, which are in `blocks`,
 // as a share of the list capacity. A share is 0 only if the list certainly has none. Such a list is

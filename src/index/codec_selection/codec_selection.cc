@@ -5,6 +5,8 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/value_frequencies.h"
 #include "index/codec_selection/sample_index.h"
 #include "index/encoding/list_layout.h"
 #include "index/recall_promise.h"
@@ -202,10 +204,24 @@ double ComputeAffordableCopies(const pb::Codec& codec) {
   return replica_bytes * codec.list_capacity() / codec.list_bytes();
 }
 
+double EstimateValueListCopies(const pb::AttributeColumn& column) {
+  // They are more precise, and not all full.
+  constexpr double kCopiesPerEntry = 1.5;
+  // The sample may lack the rare values, and each partition has at least one list.
+  constexpr double kMinEntriesPerRow = 0.02;
+  return kCopiesPerEntry * std::max(ValueFrequencies(column).GetEntriesPerRow(), kMinEntriesPerRow);
+}
+
+double EstimateValueListCopies(const pb::Codec& codec) {
+  double copies = 0;
+  for (const pb::AttributeColumn& column : codec.attributes()) {
+    if (HasValueLists(column)) copies += EstimateValueListCopies(column);
+  }
+  return copies;
+}
+
 uint32_t ChooseCopyCount(const pb::Codec& codec, uint32_t max_count) {
-  const auto column_count =
-      std::ranges::count_if(codec.attributes(), &pb::AttributeColumn::is_selective);
-  const double count = ComputeAffordableCopies(codec) - kCopiesPerValueListColumn * column_count;
+  const double count = ComputeAffordableCopies(codec) - EstimateValueListCopies(codec);
   return static_cast<uint32_t>(std::clamp<double>(count, 1, max_count));
 }
 

@@ -44,8 +44,10 @@ uint32_t GetMinSizedK(uint32_t min_k, uint32_t max_k);
 absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
                                   const CodecRequirements& requirements);
 
-// The room of one attribute's value lists, which are more precise and not all full.
-inline constexpr double kCopiesPerValueListColumn = 1.5;
+// The room of value lists, in entries of the other lists for each vector: of those that `column`
+// would have, and of all that `codec` has.
+double EstimateValueListCopies(const pb::AttributeColumn& column);
+double EstimateValueListCopies(const pb::Codec& codec);
 
 // The entries for each vector with which two replicas of the lists fill the flash budget.
 double ComputeAffordableCopies(const pb::Codec& codec);

@@ -1,0 +1,93 @@
+#include "build/stages/access_paths.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+
+#include "build/stages/stage_products.h"
+#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/value_frequencies.h"
+#include "index/codec_selection/codec_selection.h"
+#include "util/portable_math.h"
+
+namespace flashvec {
+namespace {
+
+// A range of numbers covers many values, and needs fewer lists if these are divided by position.
+constexpr uint32_t kListsPerNumericBand = 6;
+// Without these bits, far filters cannot reach the recall target; see journal/attribute-filters.md.
+constexpr double kAddedBitsPerDimension = 1.5;
+// Value lists leave a plain query at least this many copies.
+constexpr double kMinRemainingCopies = 5;
+
+// A scan for a value costs about the inverse of its share. Returns the mean logarithm of that, for
+// each copy that the value lists take.
+double EstimateGainPerCopy(const pb::AttributeColumn& column) {
+  const ValueFrequencies frequencies(column);
+  if (frequencies.frequent_shares.size() == column.max_code()) return 0;
+  // The other values are too rare for the sample.
+  if (frequencies.other_shares.empty()) return HUGE_VAL;
+  double gain = 0;
+  for (const auto [code, share] : frequencies.other_shares) gain -= share * PortableLog2(share);
+  return gain / frequencies.GetEntriesPerRow() / EstimateValueListCopies(column);
+}
+
+// Best first.
+std::vector<pb::AttributeColumn*> ListCandidateColumns(pb::Codec& codec) {
+  std::vector<pb::AttributeColumn*> columns;
+  for (pb::AttributeColumn& column : *codec.mutable_attributes()) {
+    if (!column.is_selective() && EstimateGainPerCopy(column) > 0) columns.push_back(&column);
+  }
+  // Gains within a factor of about 2 keep the order of --attribute-columns. The divisor puts
+  // all scalar attributes with many values in one such class.
+  std::ranges::stable_sort(columns, std::greater<>(), [](const pb::AttributeColumn* column) {
+    return std::ilogb(EstimateGainPerCopy(*column) / 3);
+  });
+  return columns;
+}
+
+}  // namespace
+
+absl::Status ChooseValueLists(const pb::BuildSpec& spec,
+                              absl::FunctionRef<void(pb::Codec&)> choose_precise_lists,
+                              pb::Codec& codec) {
+  const double affordable_copies =
+      ComputeAffordableCopies(codec) * 2 / std::max(2U, spec.replica_count());
+  for (pb::AttributeColumn& column : *codec.mutable_attributes()) {
+    if (column.name() != spec.input_options().selective_attribute()) continue;
+    column.set_is_selective(true);
+    column.set_lists_per_band(1);
+    if (!IsListColumn(column) || EstimateValueListCopies(column) < affordable_copies) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "selective_attribute '%s' has %.1f elements in each row, too many for the flash budget",
+        column.name(), ValueFrequencies(column).GetEntriesPerRow()));
+  }
+  const auto get_precise_capacity = [&] {
+    pb::Codec precise_codec = codec;
+    choose_precise_lists(precise_codec);
+    if (!precise_codec.has_precise_list_encoding()) return 0U;
+    return MakePreciseListProto(std::move(precise_codec)).list_capacity();
+  };
+  const double preferred_copies = GetClusteringOptions(spec, codec).copies;
+  const double min_copies =
+      spec.copies() > 0 ? spec.copies() : std::min(preferred_copies, kMinRemainingCopies);
+  for (pb::AttributeColumn* column : ListCandidateColumns(codec)) {
+    const uint32_t precise_capacity = get_precise_capacity();
+    column->set_lists_per_band(IsNumericType(GetColumnType(*column)) ? kListsPerNumericBand : 1);
+    const double copies = affordable_copies - EstimateValueListCopies(codec);
+    if (copies < min_copies ||
+        (copies < preferred_copies && get_precise_capacity() != precise_capacity)) {
+      column->clear_lists_per_band();
+    }
+  }
+  if (std::ranges::any_of(codec.attributes(), HasValueLists)) {
+    RaiseValueListPrecision(kAddedBitsPerDimension, codec);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

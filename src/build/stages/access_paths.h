@@ -1,0 +1,20 @@
+// Chooses the attributes that get value lists; see journal/access-paths.md.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
+
+#include "flashvec/internal/build.pb.h"
+#include "flashvec/internal/codec.pb.h"
+
+namespace flashvec {
+
+// Gives value lists to the selective attribute of `spec`, and then to other attributes of `codec`
+// as far as the flash budget allows. They may replace some copies, but not the precise lists that
+// `choose_precise_lists` adds to a codec. Returns INVALID_ARGUMENT if the lists of the selective
+// attribute alone exceed the budget.
+absl::Status ChooseValueLists(const pb::BuildSpec& spec,
+                              absl::FunctionRef<void(pb::Codec&)> choose_precise_lists,
+                              pb::Codec& codec);
+
+}  // namespace flashvec
