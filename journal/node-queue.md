@@ -96,3 +96,14 @@ the runs vary widely. Trials took 10 s with four threads and 15 s on the referen
 | Reference | 350: missed | 2.216%, 3.123%, 4.081% | 1.051%, 2.032%, 6.274% |
 | Reference | 550: missed | 12.466%, 6.648%, 16.983% | 8.690%, 9.587%, 10.504% |
 | Reference | 2,400: answers/s (mean ms) | 862 (5.0), 738 (5.5), 591 (7.5) | 707 (4.7), 666 (4.9), 735 (4.6) |
+
+The reference node's lower closed-loop rate did not repeat. With the changes of [query-cpu.md](query-cpu.md), it answered 1,284, 1,117 and
+1,114 queries/s on one index in memory, against 1,197, 1,114 and 981 for 0.4.0. Both kept the core 93% to 98% busy, so the rate follows the
+core's speed. On a disk, the median was 3% below that of 0.4.0.
+
+## 96 threads
+
+`node_queue_benchmark` passes empty queries through a queue in which 1,600 wait, as they would for 16 ms on a server. An arrival counts
+the queries ahead of it under the mutex, in linear time. A prototype counts those behind it. With 96 threads on 20 shared cores, three alternating
+runs went from 254,000 to 287,000 queries/s to 437,000 to 518,000. A server's share of the target is 38,500. No machine with several NUMA nodes
+was available. A thread's buffers and heap are on its own node, but routing data is wherever its loader ran.
