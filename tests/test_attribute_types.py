@@ -135,3 +135,21 @@ def test_written_values_of_other_types_are_refused(cluster, tmp_path):
         with pytest.raises(flashvec.InvalidArgumentError, match=f"row 0, .*'{name}'.*{message}"):
             client.update("typed", [0], {name: [value]})
     assert client.get_revision("typed") == 0
+
+
+@pytest.mark.parametrize("front_end", ["native", "grpc"])
+def test_search_command_writes_returned_attributes(cluster, tmp_path, front_end):
+    path = write_rows(tmp_path, "parquet")
+    build_index(cluster, front_end, path, encoding="raw")
+    for output in ("out.jsonl", "out.parquet"):
+        cluster.run(
+            "search", front_end, queries=path, embedding_column="vector", limit=1, k=200,
+            return_attributes=",".join(VALUES), output=tmp_path / output, front_end=front_end,
+        )  # fmt: skip
+    times = [time and time.replace(tzinfo=datetime.UTC) for time in COLUMNS["created"]]
+    (row,) = pq.read_table(tmp_path / "out.parquet").to_pylist()
+    assert row["attributes"] == COLUMNS | {"created": times}
+    assert json.loads((tmp_path / "out.jsonl").read_text())["attributes"] == COLUMNS | {
+        "day": ["2030-01-31", "1969-12-31", None] * 20,
+        "created": ["2030-01-31T12:30:00.25Z", "9999-12-31T00:00:00Z", None] * 20,
+    }

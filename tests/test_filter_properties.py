@@ -101,7 +101,9 @@ def index(cluster, dataset, directions):
 def check_random_filters(index, queries, seed):
     generator, rows = np.random.default_rng(seed), list(index.rows.values())
     for _ in range(30):
-        index.check_answers(queries, K, filter=generate_filter(generator, rows))
+        index.check_answers(
+            queries, K, filter=generate_filter(generator, rows), return_attributes=NAMES
+        )
 
 
 def test_random_filters_keep_the_promise(index, dataset):
