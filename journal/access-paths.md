@@ -18,6 +18,9 @@ also replace three of the eight copies. The two builds also differ by unrelated 
 | An `$or` for 50% | 2.93 | 3.71 |
 | Two `tags`, for which no room was left | 204 | 155 |
 
+With four copies instead of five, `tags` also gets value lists and falls from 155 to 0.50, while a plain query rises by 7% to
+1.01 MB. The recall tests have not run with that limit, so it is still five.
+
 ## Copies for frequent values
 
 The guess was that value lists could inherit the trained copies: cluster a partition's trained lists by their centroids, and merge the
@@ -36,5 +39,5 @@ Merged copies were worse than none, so they were dropped. Copies would have to b
 
 ## Not tried
 
-Training for each frequent value. Fewer than five copies. An index of attribute codes without vectors, which would need a
+Training for each frequent value. An index of attribute codes without vectors, which would need a
 dependent read. Calibrating disjunctions, which now get the margin and the checks of fragmented filters.

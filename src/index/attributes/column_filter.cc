@@ -223,8 +223,9 @@ void ColumnFilter::PrepareCodeTests(const AttributeColumns& columns) {
   const pb::AttributeColumn& column = columns[column_index];
   first_code_index = GetFirstCodeIndex(columns, column_index);
   slot_count = column.list_values().slot_count();
-  if (column.max_code() <= kMaxBitmapCode)
+  if (column.max_code() <= kMaxBitmapCode) {
     code_bitmap = CreateCodeBitmap(column.max_code(), ranges);
+  }
   if (is_on_lists) long_list_bitmap = CreateLongListBitmap(column.list_values(), ranges);
   is_fragmented = is_negated || (accepts_null && MayHaveNulls(column)) ||
                   (ranges.size() > 1 && column.max_code() > GetBucketCount(columns, column));

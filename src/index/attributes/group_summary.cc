@@ -373,8 +373,9 @@ std::string PackCodeBounds(const pb::AttributeColumn& column,
                            std::span<const uint64_t> code_bounds) {
   const size_t code_bits = GetIdWidth(column.max_code());
   std::string bytes(GetPackedIdBytes(code_bounds.size(), code_bits) + kPackedIdPadding, '\0');
-  for (size_t i = 0; i < code_bounds.size(); ++i)
+  for (size_t i = 0; i < code_bounds.size(); ++i) {
     WritePackedId(code_bounds[i], code_bits, i, bytes.data());
+  }
   return bytes;
 }
 
