@@ -89,8 +89,9 @@ def test_build_reports_its_use_of_the_store_and_the_workers(start_cluster, datas
     build = cluster.build(
         "items", dataset.base_path, copies=1, no_precise_lists=True, max_excluded_ids=0, **OPTIONS
     )
-    # An input this small is its own training sample, which is one of these copies.
-    assert 2 < build["peak_store_bytes"] / dataset.base.nbytes < 4
+    # An input this small is its own training sample, which is one of these copies. The id index
+    # is another.
+    assert 3 < build["peak_store_bytes"] / dataset.base.nbytes < 5
     assert 0 < build["worker_busy_share"] <= 1
     assert all(stage["recomputed_task_count"] == 0 for stage in build["stages"])
 

@@ -92,8 +92,8 @@ def test_declared_limit_of_exclusions_keeps_the_promise_and_is_enforced(narrow_i
     for k in (100, 173):
         assert_promise_holds(narrow_index.measure_recalls(k, nearest_ids[:, :300]), k)
         assert_promise_holds(narrow_index.measure_recalls(k, narrow_index.search(k).ids), k)
-    # The raw encoding would need 4 copies of 128 bytes.
-    assert narrow_index.build["summary"]["list_bytes"] < 400 * 40_000
+    # The raw encoding would need 4 copies of 128 bytes. The id index adds an id and 32 float16.
+    assert narrow_index.build["summary"]["list_bytes"] < (400 + 8 + 2 * 32) * 40_000
     client = narrow_index.cluster.connect()
     with pytest.raises(flashvec.InvalidArgumentError, match="300, the --max-excluded-ids"):
         client.search(

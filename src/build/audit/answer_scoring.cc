@@ -170,8 +170,9 @@ absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest&
   absl::flat_hash_map<uint64_t, uint64_t> first_write_revisions;
   for (const pb::RowChanges& changes : answers.changes()) {
     if (!changes.removes_rows()) continue;
-    for (const uint64_t id : changes.ids())
+    for (const uint64_t id : changes.ids()) {
       first_write_revisions.try_emplace(id, changes.revision());
+    }
   }
   std::vector<AnswerScore> scores(exact_neighbors.size());
   for (int index = 0; index < sample.answers().size(); ++index) {

@@ -27,8 +27,9 @@ class AdminService final : public v1::AdminService::Service {
     return HandleCall(*context, Role::kQuery, *response,
                       [this](FleetManager& fleet) -> absl::StatusOr<v1::ClusterStatus> {
                         ASSIGN_OR_RETURN(v1::ClusterStatus status, fleet.GetClusterStatus());
-                        for (const std::string& warning : get_warnings_())
+                        for (const std::string& warning : get_warnings_()) {
                           status.add_warnings(warning);
+                        }
                         return status;
                       });
   }

@@ -225,8 +225,9 @@ void TaskDispatcher::AssignAuxiliaryThreads(StageSchedule& schedule) {
   absl::flat_hash_set<uint64_t> session_ids;
   for (const StageSchedule* other : schedules_) {
     if (!CanRunBeside(schedule.share(), other->share())) continue;
-    for (const auto& [attempt_id, attempt] : other->attempts())
+    for (const auto& [attempt_id, attempt] : other->attempts()) {
       session_ids.insert(attempt.session_id);
+    }
   }
   if (session_ids.empty()) return;
   for (auto position = auxiliary_polls_.begin();

@@ -58,8 +58,9 @@ TEST(DictionaryBuilderTest, RareLongListsDoNotWidenTheEntries) {
   Random random(1);
   const pb::AttributeColumn column = BuildColumn([&random](int row) {
     std::vector<std::string> elements(row % 1000 == 0 ? kMaxAttributeListSize : row % 4);
-    for (std::string& key : elements)
+    for (std::string& key : elements) {
       key = MakeIntegerKey(static_cast<int64_t>(random.NextBelow(1000)));
+    }
     return *MakeListKey(elements);
   });
   EXPECT_EQ(column.list_values().slot_count(), 3);

@@ -14,6 +14,7 @@ constexpr IdBucketFormat kFormat = {.list_bytes = 4096, .list_set_id = 7, .bucke
 // Stores the even ids, looks up all, and returns the mean number of pages of a lookup.
 double LookUpAllIds(size_t row_count, size_t max_tuple_bytes) {
   std::vector<std::string> records;
+  records.reserve(row_count);
   for (uint64_t row = 0; row < row_count; ++row) {
     records.push_back(EncodeRowRecord(2 * row, {{1, 2}}, ComponentType::kFloat16,
                                       std::string(MixBits(row) % max_tuple_bytes, 'x')));

@@ -27,7 +27,11 @@ TEST(ShardServiceTest, AFetchOfManyGroupsReturnsOnlyTheRequestedBytes) {
   request.set_list_set_id(data->list_set_id());
   request.set_max_response_bytes(kMaxResponseBytes);
   // Their blocks exceed the limit of a message.
-  const GroupId group{data->manifest().shards(0).partitions(0), 0};
+  GroupId group{data->manifest().shards(0).partitions(0), 0};
+  // A shard may hold only some groups of a partition.
+  const size_t group_count =
+      node.GetShard(0)->partitions().at(group.partition)->group_blocks.size();
+  while (node.GetShard(0)->FindGroupBlock(group) == nullptr) ASSERT_LT(++group.index, group_count);
   request.mutable_block_ids()->Resize(500'000, group.Pack());
   asio::io_context context;
   ASSERT_OK_AND_ASSIGN(const auto channel,

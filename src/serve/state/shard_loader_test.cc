@@ -228,10 +228,13 @@ class RestartTest : public ShardLoaderTest {
     ASSERT_NO_FATAL_FAILURE(RunUntilServed(*GetVersion().store));
     EXPECT_EQ(CountDamagedLists(*replica_->local_shard()), 0);
     for (const auto& [partition, contents] : old_shard_->partitions()) {
-      // A bucket of the id index has no groups.
-      if (contents->group_blocks.empty()) continue;
-      EXPECT_EQ(replica_->local_shard()->FindGroupBlock({partition, 0})->Serialize(),
-                old_shard_->FindGroupBlock({partition, 0})->Serialize());
+      for (uint32_t group = 0; group < contents->group_blocks.size(); ++group) {
+        const GroupBlock* expected = old_shard_->FindGroupBlock({partition, group});
+        const GroupBlock* actual = replica_->local_shard()->FindGroupBlock({partition, group});
+        ASSERT_EQ(actual == nullptr, expected == nullptr);
+        if (expected == nullptr) continue;
+        EXPECT_EQ(actual->Serialize(), expected->Serialize());
+      }
     }
   }
 
