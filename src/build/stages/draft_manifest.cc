@@ -109,8 +109,6 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
   ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(),
                    reader.FindObjectRef(verify->blobs, pb::BLOB_PARTITION_GRAPH));
-  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
-  *manifest.mutable_partition_tree() = reader.GetObjectRef(tree.blob);
   return manifest;
 }
 

@@ -89,10 +89,8 @@ absl::Status RunJoinGraphTask(TaskContext& context) {
 
 absl::Status AddRemainingVerifyTasks(BuildHistory& history, StageBuilder& stage) {
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
+  AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
-  pb::TaskInput& metadata_task = stage.AddTask(pb::TASK_VERIFY_METADATA);
-  AddBlobs(verify->blobs.GetAll(), metadata_task);
-  AddBlob(tree.blob, metadata_task);
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   stage.AddKeyedTasks(pb::TASK_VERIFY_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
     AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);

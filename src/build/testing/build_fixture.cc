@@ -71,8 +71,6 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.clear_trained_queries();
   manifest.clear_query_sample();
   manifest.clear_build_options();
-  manifest.mutable_partition_tree()->clear_key();
-  manifest.mutable_partition_tree()->clear_offset();
   manifest.mutable_stored_rows()->clear_snapshot();
   manifest.mutable_stored_rows()->clear_object_keys();
   for (pb::IdBucket& bucket : *manifest.mutable_id_index()->mutable_buckets()) {

@@ -57,11 +57,11 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
   all_lists_fit_ = total_bytes <= max_list_bytes_;
 }
 
-LocalSearcher StoreIndexSource::CreateSearcher(IndexSource& source) {
+LocalSearcher StoreIndexSource::CreateSearcher() {
   RoutingData routing = CreateRoutingData(manifest_, codec_);
   routing.router = &router_->router();
   routing.shard_map = &shard_map_;
-  return {codec_, routing, source};
+  return {codec_, routing, *this};
 }
 
 absl::StatusOr<std::vector<const GroupBlock*>> StoreIndexSource::GetGroupBlocks(
