@@ -90,15 +90,16 @@ absl::Status SendRetainedRows(const TaskContext& context, uint32_t bucket, Shuff
       });
 }
 
-absl::Status SendUpsertedRows(const TaskContext& context, uint32_t bucket, ListChooser& chooser,
-                              ShuffleWriter& writer) {
+absl::Status SendUpsertedRows(const TaskContext& context, uint32_t bucket, const IndexSpace& space,
+                              ListChooser& chooser, ShuffleWriter& writer) {
   const VectorFormat format = context.GetVectorFormat();
   std::vector<float> vector(format.dimension());
   return context.ReadRecords(
       context.blobs().Find(pb::BLOB_UPSERTED_ROWS, bucket), [&](Record record) {
         std::string_view payload = record.payload;
         RETURN_IF_ERROR(format.Consume(payload, vector).status());
-        ASSIGN_OR_RETURN(const uint32_t partition, chooser.ChoosePartition(vector));
+        const Matrix row = space.MapRoutedRows({vector.data(), 1, vector.size()});
+        ASSIGN_OR_RETURN(const uint32_t partition, chooser.ChoosePartition(row.row(0)));
         return writer.Add(partition, record.payload);
       });
 }
@@ -185,7 +186,9 @@ absl::Status ProposeEntries(const Codec& codec, uint32_t partition, ListChooser&
   for (const uint32_t row : upserted_rows) {
     if (proposer.has_overflow()) break;
     RETURN_IF_ERROR(context.CheckCancelled());
-    RETURN_IF_ERROR(proposer.AddUpsertedRow(row, records.vectors.row(row)));
+    const Matrix mapped =
+        codec.index_space().MapRoutedRows(records.vectors.view().SliceRows(row, 1));
+    RETURN_IF_ERROR(proposer.AddUpsertedRow(row, mapped.row(0)));
   }
   if (proposer.has_overflow()) {
     return absl::ResourceExhaustedError(absl::StrCat(
@@ -209,10 +212,13 @@ absl::Status RunJoinEntriesTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const BaseVersion base, ReadBaseVersion(context));
   ASSIGN_OR_RETURN(ListChooser chooser, ListChooser::Create(context.store(), base.manifest,
                                                             GetListCacheBytes(context.spec())));
+  ASSIGN_OR_RETURN(
+      const IndexSpace space,
+      IndexSpace::FromProto(base.manifest.codec().index_space(), base.manifest.dimension()));
   ShuffleWriter writer(context, pb::BLOB_VECTORS);
   RETURN_IF_ERROR(context.ForEachKey([&](uint32_t bucket) {
     RETURN_IF_ERROR(SendRetainedRows(context, bucket, writer));
-    return SendUpsertedRows(context, bucket, chooser, writer);
+    return SendUpsertedRows(context, bucket, space, chooser, writer);
   }));
   return writer.Flush();
 }
