@@ -4,9 +4,8 @@ On two-tower embeddings (`tower`), a query of release 0.4.0 read 185 lists at 1M
 rows were cold. An offline epoch with exhaustive search took the latter to 231 with exact distances, so most of the growth was
 the loss of [the training](training-reach.md). The goals were 3.0 MB per query on `tower` 10M, 0.70 on `rec` and 0.38 on the preset.
 
-**This design was removed, and no goal was met.** Commit b2ab7c9 has it, 01c86cd its tests and documentation, and e9b41c1 a
-correction. Commit 275517b restored the training of 0.4.0, because [eight tests failed](#why-it-was-removed) and no build of 10M rows
-had shown a gain. Reverting 275517b brings the design back. `list_training_benchmark` remains:
+A first design (b2ab7c9) was removed, because [eight tests failed](#why-it-was-removed) and no build of 10M rows had shown a gain.
+It has been restored and [extended with trained biases](#trained-biases). The goals are not met yet. To measure lists without codes:
 
 ```
 ./run build list_training_benchmark
@@ -137,20 +136,65 @@ A log of 2 queries for 20,000 rows, opposite in direction to the rows, makes 99.
   proportional to the queries, so they were halved for the build budget.
 - **Narrow ramps**, as in the offline prototype, gained nothing over wide ones.
 
+## Trained biases
+
+The gate's figures for `tower` 10M at k = 1,000 / 3,000, from one `local_build_benchmark` run each on 10 cores of Zen 5. A list has 12 KiB,
+and one read may cover several. Release 0.4.0 read 954 lists over that range of k.
+
+| | Reads | Recall | MB of routing | CPU µs per vector |
+| --- | --- | --- | --- | --- |
+| The first design | 278 / 470 | 0.924 / 0.917 | 0.96 / 0.96 | 615 |
+| **With the options marked as kept** | 215 / 353 | 0.919 / 0.910 | 1.14 / 1.79 | 665 |
+
+With the kept options `rec` reads 88 / 160 and `text` 74 / 131, against 96 / 180 and 64 / 119 in the earlier builds of 1be23d5.
+The loss on `text` is not explained; its 1.22 MB of routing suggests the group cells. None of these builds has the balanced space for `ip`.
+
+The other figures are the mean lists that 1,000 unseen queries need for recall 0.90 at k = 2,000, with exact distances and all groups,
+from one run of a throwaway driver. `tower` 2M is emulated by halving the rows, k and the capacity, which gave 168 where the full size,
+with 16 trials, gave 167. Each indented row changes one thing in the unindented row above it.
+
+| | `tower` 2M | `rec` |
+| --- | --- | --- |
+| The first design (full size) | 176 | |
+| 12 trials whose last eight make the final choices, with prices from the remaining room | 168 | 100 |
+| - Steps whitened by the readers' covariance | 176 | 105 |
+| - Twice the step | 168 | |
+| - Steps that halve after 16 instead of 4 (6 kept) | 165 | |
+| - Ramps from 0.3 to 2.2 needs | 179 | |
+| - Synthetic queries in place of most stand-ins | 172 | 106 |
+| - 256 candidates | | 99 |
+| - No cold rows | | 101 |
+| - A freely chosen primary | | 101 |
+| - Biases trained on a list's total gain per read | 159 | 102 |
+| - The same with 2.5 times the step | 397 | |
+| Biases trained on the gain per read **and entry** (kept), steps that halve after 12 | 148 | 105 |
+| - On the total gain | 158 | 117 |
+| - Ramps from 0.08 to 6 (0.1 to 5 kept) | 146 | |
+| - Synthetic queries with 1.5 times the noise (1.4 kept) in place of most stand-ins | 144 | |
+| - Three times the stand-ins | 153 | |
+| - Twice the results for each query | 145 | |
+| **The kept options,** with 0.7 of that bias step and a separate `spill` | 152 | 104 |
+
+A list that more queries read attracts more rows until its price follows, so its total gain makes the biases diverge. The gain for each
+entry does not. Biases still cost `rec` up to 5%. Final choices in the last trials save a quarter of the training's CPU and fill the lists to 99%
+instead of 97%, but need a new exchange between stages, which was not built.
+
+| Emulated `tower` 10M, with trained biases | Lists |
+| --- | --- |
+| float32 cells; 4-bit cells (kept) | 231; 233 |
+| Cells from the entries, shifted as in 0.4.0, which omits the biases | 273 |
+| 1,024 groups; 400 groups | 234; 300 |
+| 400 groups, regrouped after training; 800 of half the size | 312; 277 |
+| The logged queries themselves | 168 |
+
+Cold rows hold 0.8% of the results. What remains is overfitting to the log, and the routing above the lists.
+
 ## Next steps, in order
 
-1. **Restore the design, explain the failing tests, and measure it at 10M on an idle machine,** beside 0.4.0. Everything above was chosen at
-   1M to 4M. The 4% rule and the 256 partitions are small, were not isolated there, and could go first. Count the partitions whose queries exceed
-   `kMaxReceivedBytes`, which silently halves them, and compare 256 with 1,024 groups.
-2. **Make trials cheaper, and run more.** Twelve instead of six gained 5%. Each row scans all queries of its partition again in every
-   trial, and that scan grows with the number of partitions that hold a query's results. Store each row's needs once, or filter the queries
-   by group. Routing the queries took another 20 µs per row and round at 4M, and could rescore the previous route.
-3. **Let prices converge.** After the last trial the demand for a list of `rec` still deviates by 21% on average, or 29% weighted by price, where sampling
-   explains about 14%. Each routing step disturbs it, and a full list drops rows that cannot choose again. Spill in several waves with prices
-   from the remaining room, as the prototype's online prices do.
-4. **More copies where the flash budget allows:** 12 gained 6 to 7% on `tower`. The estimates of task memory depend on the default.
-5. **Candidates for rows with several kinds of query:** 3 to 4% on `rec`. Two or three probes for each row may be cheaper than votes.
-6. **Find neighbors through the previous pass's lists.** This was not tried. A query searches 256 partitions, which is all of them only up to 10M rows,
-   so a larger `tower` loses results. `SampledChoices` already gives the sampled rows of each list, so an owner could add the
-   partitions of the rows in its queries' routes. Those rows must first have been reached by some query.
-7. Not tried either: choosing the primary freely, regrouping the lists after their routing has moved, and starting from the served version.
+1. **Train the cells of groups and partitions.** With 400 groups over 1% of the queries never reach the target, so calibration scores more
+   groups than the budget of 1 MB allows.
+2. **Make the final choices in the last trials,** and spend the saved CPU on twice the results for each query.
+3. **More copies where the flash budget allows:** 12 gained 6% on `tower`.
+4. **Find neighbors through the previous pass's lists.** This was not tried. A query searches 256 partitions, which is all of them only up to 10M rows,
+   so a larger `tower` loses results.
+5. Not tried either: starting from the served version.

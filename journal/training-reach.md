@@ -2,6 +2,7 @@
 
 After [training on demand](demand-training.md), the preset still read 1.0 to 1.2 MB per query at 100M rows and 0.50
 at 10M, although one topic of the same density read 0.28.
+[joint-training.md](joint-training.md) has since changed how needs, candidates and routing steps are found.
 
 Unless a table says otherwise, a figure is the mean over 3,000 or 4,000 unseen queries of the lists that each needs for
 recall 0.91 at k = 2,000, with exact distances and 380 entries to a list, and the 99th percentile is in parentheses. Real

@@ -68,13 +68,15 @@ def find_missed_topic(client, base, k, random):
         return np.float32(center + 0.002 * random.normal(size=(query_count, len(center))))
 
     centers = generate_mix(random, 0, 30)
-    for _ in range(8):
+    for _ in range(40):
         queries = np.concatenate([generate_topic(center, 8) for center in centers])
         means = measure_recalls(client, base, queries, k)[0].reshape(-1, 8).mean(axis=1)
         center = centers[means.argmin()]
         if means.min() < TARGET - 0.05:
             break
-        centers = center + 0.008 * random.normal(size=centers.shape)
+        step_sizes = np.geomspace(0.004, 0.05, len(centers))[:, np.newaxis]
+        centers = center + step_sizes * random.normal(size=centers.shape)
+        centers[0] = center
     return generate_topic(center, 5400)
 
 
@@ -335,7 +337,7 @@ def test_drift_is_corrected_again_after_its_correction_was_undone(cluster, build
 
 def test_mild_drift_of_generated_queries_is_corrected(cluster, tmp_path):
     usual = generate_dataset(tmp_path / "usual", 30_000, dimension=64)
-    hard = generate_dataset(tmp_path / "hard", 1, dimension=64, query_count=3000, query_hardness=1)
+    hard = generate_dataset(tmp_path / "hard", 1, dimension=64, query_count=6000, query_hardness=1)
     options = {"k_range": "300:300", "max_excluded_ids": 0, "encoding": "raw"}
     cluster.build("items", usual.base_path, "ip", queries=usual.learn_path, **options)
     client = cluster.connect()

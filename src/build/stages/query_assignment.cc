@@ -90,6 +90,7 @@ absl::Status RunAssignQueriesTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   ASSIGN_OR_RETURN(const auto trained,
                    context.ReadMessage<pb::QueryHashes>(pb::BLOB_TRAINED_QUERIES));
+  context.summary().set_query_weight(trained.hashes_size());
   ShuffleWriter writer(context, pb::BLOB_OWNED_QUERIES);
   const auto send_sample = [&](MatrixView queries) {
     Matrix sampled(0, dimension);
@@ -144,7 +145,9 @@ absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const 
         collector.Add(query, logged_flag != 0);
         return absl::OkStatus();
       }));
-  return collector.Finish(tree);
+  return collector.Finish(
+      tree, GetSynthesisRatio(GetClusteringOptions(context.spec()), context.layout().vector_count(),
+                              context.input().query_weight()));
 }
 
 absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKind kind,

@@ -56,11 +56,16 @@ absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
+  double logged_query_count = 0;
+  for (const pb::TaskSummary& summary : assign->summaries) {
+    logged_query_count = std::max(logged_query_count, summary.query_weight());
+  }
   StageBuilder stage(history, pb::STAGE_SEARCH);
   RETURN_IF_ERROR(stage.AddDirectory(*stored_rows, pb::BLOB_PARTITION_SAMPLE));
   stage.SetCostBlobs(assign->blobs.Find(pb::BLOB_OWNED_QUERIES));
   stage.AddKeyedTasks(pb::TASK_SEARCH, tree.partition_count, [&](pb::TaskInput& task) {
     AddBlob(tree.blob, task);
+    task.set_query_weight(logged_query_count);
     AddBlobs(stored_rows->Find(pb::BLOB_LONG_ROWS), task);
     AddKeyedBlobs(assign->blobs, pb::BLOB_OWNED_QUERIES, task);
   });

@@ -6,34 +6,42 @@
 #include <span>
 #include <utility>
 
+#include "index/clustering/candidate_finder.h"
 #include "index/clustering/list_prices.h"
 #include "index/clustering/nearby_lists.h"
 #include "index/clustering/partition_tree.h"
 #include "index/clustering/query_routes.h"
 #include "index/clustering/routing_shift.h"
 #include "index/clustering/row_demand.h"
-#include "index/kernels/selection.h"
 #include "index/routing/cell_geometry.h"
 
 namespace flashvec {
 namespace {
 
-// A trial uses one row in this many. The trials alternate between two such samples.
-constexpr uint32_t kTrialStride = 4;
+// A trial uses one row in this many. Successive trials rotate through the rows.
+constexpr uint32_t kTrialStride = 8;
 // Neighbors are dropped from the last while they have less than this share of the votes.
 constexpr double kDroppedVoteShare = 0.002;
 constexpr size_t kMaxNeighborCount = 512;
-// The lists and the queries that a row of mean demand considers. Both grow with its effort, the
-// square root of its relative demand.
-constexpr double kCandidateCount = 64;
-constexpr double kQueryCount = 256;
+// The lists and the queries that a row considers. Above kHighDemand times the mean demand, both
+// grow with its effort, the square root of the demand.
+constexpr double kCandidateCount = 128;
+constexpr double kQueryCount = 384;
+constexpr double kHighDemand = 2;
 constexpr double kMaxEffort = 8;
-// Candidates come from this many times as many lists, those that the row's queries read most.
-constexpr size_t kVotedListsPerCandidate = 4;
-// Votes are noisy, so a list's rank by distance from the row counts as much as a rank by votes that
-// is this many times better.
-constexpr float kVoteRankFactor = 4;
-// For the same reason, the price rises between these factors from the first candidate to the last.
+// A row's candidates are the lists nearest to a point between the row and the mean of this many of
+// its queries. The mean alone is noisy, and favors the lists that all queries read.
+constexpr double kProbeQueryCount = 96;
+constexpr float kProbeRowShare = 0.6F;
+// The rows whose candidates are found together.
+constexpr size_t kBatchSize = 384;
+// The queries that stand for all that gain from one entry.
+constexpr int kGainerCount = 24;
+// The same for the readers of one list.
+constexpr size_t kMaxReaderCount = 1024;
+// The mean of few readers is noisy. With this many, their ramp width, and so the step, is halved.
+constexpr size_t kPriorReaderCount = 16;
+// Gains are noisy, so the price rises between these factors from the first candidate to the last.
 constexpr float kFirstPriceFactor = 0.8F;
 constexpr float kLastPriceFactor = 1.5F;
 // The fixed-point value of the largest weight. No gain overflows.
@@ -44,7 +52,7 @@ constexpr size_t kTileSize = 16;
 // A row that chooses lists.
 struct Row {
   uint32_t index;
-  MatrixView vector;
+  std::span<const float> vector;
   double effort;
   std::vector<RowDemand::Need> needs;  // Not empty.
 };
@@ -68,12 +76,40 @@ float GetWeightUnit(const Row& row) {
   return std::ranges::max(row.needs, {}, &RowDemand::Need::weight).weight / kMaxWeight;
 }
 
-Matrix DecodeQueries(const ReceivedQueries& received, size_t dimension) {
-  Matrix queries(0, dimension);
+// Means over the queries of a partition, weighted by their results there.
+struct QueryStatistics {
+  double difficulty = 1;
+  double ramp_width = 0;
+};
+
+QueryStatistics ComputeQueryStatistics(const ReceivedQueries& received) {
+  double total_weight = 0;
+  double difficulty_sum = 0;
+  double width_sum = 0;
   for (const auto& [owner, subset] : received.subsets()) {
-    queries.AppendRows(DecodeRows(subset.queries().vectors()));
+    const pb::TrainingQueries& queries = subset.queries();
+    const double weight = static_cast<double>(subset.result_count()) / queries.weights_size();
+    for (int i = 0; i < queries.weights_size(); ++i) {
+      total_weight += weight;
+      difficulty_sum += weight * queries.difficulties(i);
+      width_sum += weight * (queries.read_ramps().ends(i) - queries.read_ramps().starts(i));
+    }
   }
-  return queries;
+  if (total_weight == 0) return {};
+  return {difficulty_sum / total_weight, width_sum / total_weight};
+}
+
+// Returns the price of each list of the neighbors. Prices are relative to `mean_difficulty`, so
+// they need not follow when all queries turn out to be harder.
+std::vector<float> ListPrices(const ChoiceInputs& inputs, double mean_difficulty) {
+  const float factor = mean_difficulty * GetPriceFactor(inputs.neighbors, inputs.states);
+  std::vector<float> prices;
+  for (const pb::PartitionEdge& edge : inputs.neighbors) {
+    for (const float price : inputs.states.at(edge.partition()).prices()) {
+      prices.push_back(factor * price);
+    }
+  }
+  return prices;
 }
 
 class CopyChooser {
@@ -85,127 +121,112 @@ class CopyChooser {
         proposals_(proposals),
         space_(metric, inputs.model.center()),
         demand_(space_, inputs.queries),
-        lists_(space_, ListPartitions(inputs.neighbors), inputs.states) {
-    const float factor = GetPriceFactor(inputs.neighbors, inputs.states);
-    for (const pb::PartitionEdge& edge : inputs.neighbors) {
-      for (const float price : inputs.states.at(edge.partition()).prices()) {
-        prices_.push_back(factor * price);
-      }
-    }
+        lists_(space_, ListPartitions(inputs.neighbors), inputs.states),
+        statistics_(ComputeQueryStatistics(inputs.queries)),
+        prices_(ListPrices(inputs, statistics_.difficulty)),
+        candidate_finder_(lists_.vectors, prices_, statistics_.ramp_width) {
     for (const RowDemand::Query& query : demand_.queries()) {
       const pb::ScoreRamps& ramps = query.source->read_ramps();
       demand_.ScaleWeight(read_ramps_.size(), query.source->difficulties(query.index));
-      read_ramps_.push_back(
-          {ramps.ends(query.index) - query.result_end, GetRampSlope(ramps, query.index)});
+      read_ramps_.push_back({ramps.ends(query.index) - query.result_end,
+                             GetRampSlope(ramps, query.index), query.source->weights(query.index)});
     }
-    IndexRoutes();
   }
 
   // `vectors` are those of `rows`. `gainers`, if not null, gets the queries that gain from each
   // entry, by ListId::Pack.
   void ProposeCopies(std::span<const uint32_t> rows, MatrixView vectors,
                      QueryMeanBuilder* gainers) {
-    if (gainers != nullptr) decoded_queries_ = DecodeQueries(inputs_.queries, vectors.dimension());
+    const double high_demand = kHighDemand * inputs_.model.mean_demand() * statistics_.difficulty;
+    std::vector<Row> batch;
     demand_.ForEachRow(vectors, [&](size_t i, std::span<const RowDemand::Need> needs) {
       const double effort =
-          std::clamp(std::sqrt(SumWeights(needs) / inputs_.model.mean_demand()), 1.0, kMaxEffort);
-      const Row row{rows[i], vectors.SliceRows(i, 1), effort,
-                    SampleNeeds(needs, kQueryCount * effort)};
-      if (row.needs.empty()) return;
-      FindCandidates(row);
-      ComputeReadProbabilities(row.needs);
-      ChooseCandidates(row);
-      if (gainers != nullptr) AddGainers(row, *gainers);
+          std::min(kMaxEffort, std::max(1.0, std::sqrt(SumWeights(needs) / high_demand)));
+      Row row{rows[i], vectors.row(i), effort, SampleNeeds(needs, kQueryCount * effort)};
+      if (!row.needs.empty()) batch.push_back(std::move(row));
+      if (batch.size() == kBatchSize) ProposeBatch(std::exchange(batch, {}), gainers);
     });
+    if (!batch.empty()) ProposeBatch(batch, gainers);
   }
 
   // Only queries that may or may not read a list respond to a change of its score, so one that
-  // reads it with the probability p counts p (1 - p) times. Follows a ProposeCopies with gainers.
-  pb::QueryMeans FindReaders() const {
+  // reads it with the probability p counts p (1 - p) times.
+  void FindReaders(pb::CopyDemand& own_demand) const {
     ByteVectors queries = demand_.vectors();
     for (size_t i = 0; i < queries.size(); ++i) queries.constants[i] -= read_ramps_[i].end;
-    QueryMeanBuilder readers(inputs_.model.center_size());
+    QueryMeanBuilder readers = MakeMeanBuilder();
+    std::vector<float> widths;
+    std::vector<float> variances;
     const auto add_readers = [&](size_t list, std::span<const Match> matches) {
       std::vector<uint32_t> indices;
       std::vector<float> weights;
-      for (const auto& [score, index] : matches) {
-        const float probability = std::min(1.0F, score * read_ramps_[index].slope);
-        const RowDemand::Query& query = demand_.queries()[index];
-        indices.push_back(index);
-        weights.push_back(query.source->weights(query.index) * probability * (1 - probability));
+      double width_sum = 0;
+      const size_t stride = matches.size() / kMaxReaderCount + 1;
+      for (size_t i = 0; i < matches.size(); i += stride) {
+        const ReadRamp& ramp = read_ramps_[matches[i].index];
+        const float probability = std::min(1.0F, matches[i].score * ramp.slope);
+        indices.push_back(matches[i].index);
+        width_sum -= 1 / ramp.slope;
+        weights.push_back(stride * ramp.query_weight * probability * (1 - probability));
       }
-      readers.AddQueries(list, decoded_queries_, indices, weights);
+      readers.AddQueries(list, indices, weights);
+      widths.push_back(width_sum / (indices.size() + kPriorReaderCount));
+      variances.push_back(space_.EstimateQueryVariance(demand_.vectors(), indices));
     };
     const std::vector<uint32_t> lists = MakeIndexRange(inputs_.model.hot_list_count());
     ByteScanner(queries).FindNegative(lists_.vectors, lists, add_readers);
-    return readers.GetMeans(std::vector<uint64_t>(lists.begin(), lists.end()));
+    *own_demand.mutable_readers() =
+        readers.GetMeans(std::vector<uint64_t>(lists.begin(), lists.end()));
+    for (const uint32_t list : own_demand.readers().lists()) {
+      own_demand.add_ramp_widths(widths[list]);
+      own_demand.add_reader_variances(variances[list]);
+    }
+    own_demand.set_gain_per_read(GetGainPerRead(inputs_.neighbors, inputs_.states));
   }
+
+  QueryMeanBuilder MakeMeanBuilder() const { return {space_, demand_.vectors()}; }
 
  private:
   struct ReadRamp {
     float end;
     float slope;
+    float query_weight;
   };
 
-  void IndexRoutes() {
-    for (const auto& [owner, subset] : inputs_.queries.subsets()) {
-      const pb::TrainingQueries& queries = subset.queries();
-      std::vector<uint32_t> first_indices;
-      for (const uint32_t partition : queries.route_partitions()) {
-        first_indices.push_back(lists_.FindIndex({partition, 0}));
+  ByteVectors MakeProbes(std::span<const Row> rows) const {
+    Matrix points(rows.size(), inputs_.model.center_size());
+    std::vector<uint32_t> queries;
+    std::vector<float> buffer;
+    for (size_t index = 0; const Row& row : rows) {
+      queries.clear();
+      for (const RowDemand::Need& need : SampleNeeds(row.needs, kProbeQueryCount)) {
+        queries.push_back(need.query);
       }
-      route_length_ = queries.route_lists_size() / queries.weights_size();
-      for (const uint32_t list : queries.route_lists()) {
-        const uint32_t count = first_indices.size();
-        routes_.push_back(
-            std::min<uint32_t>(first_indices[list % count] + list / count, lists_.ids.size()));
-      }
+      const std::span<float> point = points.row(index++);
+      AddResiduals(demand_.vectors(), queries, std::vector<float>(queries.size(), 1), point);
+      space_.ConvertToMeanQuery(queries.size(), point);
+      const std::span<const float> own = PrepareRoutingQuery(metric_, row.vector, buffer);
+      for (size_t i = 0; i < own.size(); ++i) point[i] += kProbeRowShare * (own[i] - point[i]);
     }
-    votes_.resize(lists_.ids.size() + 1);
+    ByteVectors probes;
+    space_.AppendQueries(MakeRoutingQueries(metric_, points), probes);
+    return probes;
   }
 
-  // Finds the `limit` lists, other than the primary one, that the routes of the row's queries
-  // contain most often for their price.
-  void FindFrequentLists(const Row& row, size_t limit) {
-    voted_lists_.resize(row.needs.size() * route_length_ + 1);
-    size_t count = 0;
-    const uint32_t primary = inputs_.model.primary_lists(row.index);
-    votes_.back() = votes_[primary] = 1;
-    for (const RowDemand::Need& need : row.needs) {
-      for (const uint32_t list : std::span(&routes_[need.query * route_length_], route_length_)) {
-        voted_lists_[count] = list;
-        count += votes_[list] == 0 ? 1 : 0;
-        votes_[list] += need.weight;
+  void ProposeBatch(std::span<const Row> rows, QueryMeanBuilder* gainers) {
+    std::vector<size_t> counts;
+    for (const Row& row : rows) counts.push_back(kCandidateCount * row.effort);
+    const auto propose_row = [&](size_t index, std::span<const Match> lists) {
+      const Row& row = rows[index];
+      candidates_.assign(1, inputs_.model.primary_lists(row.index));
+      for (const Match& list : lists) {
+        if (list.index != candidates_[0]) candidates_.push_back(list.index);
       }
-    }
-    votes_.back() = votes_[primary] = 0;
-    negated_votes_.resize(count);
-    for (size_t i = 0; i < count; ++i) {
-      negated_votes_[i] = -std::exchange(votes_[voted_lists_[i]], 0) / prices_[voted_lists_[i]];
-    }
-    frequent_lists_.clear();
-    for (const uint32_t i : selector_.SelectSmallest(negated_votes_, limit)) {
-      frequent_lists_.push_back(voted_lists_[i]);
-    }
-  }
-
-  // Orders the frequent lists by the better of their ranks by votes and by distance from the row.
-  void FindCandidates(const Row& row) {
-    const auto limit = static_cast<size_t>(kCandidateCount * row.effort * std::sqrt(row.effort));
-    FindFrequentLists(row, kVotedListsPerCandidate * limit);
-    ByteVectors probe;
-    space_.AppendQueries(MakeRoutingQueries(metric_, row.vector), probe);
-    query_panels_.Assign(probe, MakeIndexRange(1));
-    ComputeByteScores(lists_.vectors, frequent_lists_, query_panels_, scores_);
-    std::vector<float> keys(frequent_lists_.size());
-    for (size_t i = 0; i < keys.size(); ++i) keys[i] = scores_[i * query_panels_.stride()];
-    for (size_t rank = 0; const uint32_t i : selector_.SelectSmallest(keys, keys.size())) {
-      keys[i] = std::min<float>(rank++, kVoteRankFactor * i);
-    }
-    candidates_.assign(1, inputs_.model.primary_lists(row.index));
-    for (const uint32_t i : selector_.SelectSmallest(keys, limit)) {
-      candidates_.push_back(frequent_lists_[i]);
-    }
+      ComputeReadProbabilities(row.needs);
+      ChooseCandidates(row);
+      if (gainers != nullptr) AddGainers(row, *gainers);
+    };
+    candidate_finder_.FindCandidates(MakeProbes(rows), counts, propose_row);
   }
 
   void ComputeReadProbabilities(std::span<const RowDemand::Need> needs) {
@@ -286,15 +307,21 @@ class CopyChooser {
     std::vector<uint32_t> indices(queries_.size());
     for (const uint32_t candidate : chosen_) {
       const int16_t* probabilities = &probabilities_[candidate * query_panels_.stride()];
+      // Samples as SampleNeeds does.
+      const int min_gain = ComputeDotProduct(weights_, probabilities) / kGainerCount + 1;
+      int skipped_gain = min_gain / 2;
       size_t count = 0;
       for (size_t i = 0; i < gains.size(); ++i) {
         const int gain = weights_[i] * probabilities[i];
-        gains[count] = unit * gain;
+        gains[count] = unit * std::max(gain, min_gain);
         indices[count] = queries_[i];
-        count += gain > 0 ? 1 : 0;
+        skipped_gain += std::min(gain, min_gain);
+        const int kept_count = skipped_gain >= min_gain ? 1 : 0;
+        skipped_gain -= kept_count * min_gain;
+        count += kept_count;
       }
-      gainers.AddQueries(lists_.ids[candidates_[candidate]].Pack(), decoded_queries_,
-                         std::span(indices).first(count), gains);
+      gainers.AddQueries(lists_.ids[candidates_[candidate]].Pack(), std::span(indices).first(count),
+                         gains);
     }
   }
 
@@ -304,19 +331,12 @@ class CopyChooser {
   const ScoreSpace space_;
   RowDemand demand_;
   const NearbyLists lists_;
-  std::vector<float> prices_;         // For each of `lists_`.
+  const QueryStatistics statistics_;
+  const std::vector<float> prices_;  // For each of `lists_`.
+  CandidateFinder candidate_finder_;
   std::vector<ReadRamp> read_ramps_;  // For each query of `demand_`.
-  Matrix decoded_queries_;            // Likewise, if the routing is trained.
-
-  // [query, route_length_]: indices into `lists_`, or its size for a list of another partition.
-  std::vector<uint32_t> routes_;
-  size_t route_length_ = 0;
 
   // The state of one row.
-  std::vector<float> votes_;  // For each value of `routes_`.
-  std::vector<uint32_t> voted_lists_;
-  std::vector<float> negated_votes_;
-  std::vector<uint32_t> frequent_lists_;
   std::vector<uint32_t> candidates_;  // Indices into `lists_`. The first is the primary list.
   std::vector<uint32_t> queries_;
   BytePanels query_panels_;
@@ -327,7 +347,6 @@ class CopyChooser {
   hwy::AlignedVector<int16_t> weights_;        // What the chosen lists leave of each query's.
   std::vector<std::pair<float, uint32_t>> heap_;
   std::vector<uint32_t> chosen_;  // Indices into `candidates_`.
-  Selector selector_;
 };
 
 std::vector<EntryProposal> ProposePrimaries(const pb::ListModel& model) {
@@ -372,9 +391,7 @@ std::vector<pb::PartitionEdge> FindNeighbors(uint32_t partition, const ReceivedQ
 
 pb::RowSubset SelectTrialRows(const pb::ListModel& model, MatrixView vectors) {
   pb::RowSubset subset;
-  for (const uint32_t row : model.needed_rows()) {
-    if (row % (kTrialStride / 2) == 0) subset.add_rows(row);
-  }
+  *subset.mutable_rows() = model.needed_rows();
   *subset.mutable_vectors() = QuantizeRows(GatherRows(vectors, subset.rows()));
   return subset;
 }
@@ -383,7 +400,7 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
                const pb::RowSubset& rows, uint32_t trial_index, uint32_t trial_count) {
   const pb::ListModel& model = inputs.model;
   const auto is_counted = [&](uint32_t row) {
-    return row % kTrialStride == trial_index % 2 * (kTrialStride / 2);
+    return row % kTrialStride == trial_index % kTrialStride;
   };
   const auto is_sampled = [&](uint32_t row) {
     return RoutesQueries(trial_index + 1) && row % options.sample_stride == 0;
@@ -396,9 +413,9 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
     chosen_rows.push_back(rows.rows(i));
   }
   const bool trains_routing = trial_index >= 1 && trial_index + 1 < trial_count;
-  QueryMeanBuilder gainers(model.center_size());
   std::vector<EntryProposal> proposals = ProposePrimaries(model);
   CopyChooser chooser(options.metric, inputs, proposals);
+  QueryMeanBuilder gainers = chooser.MakeMeanBuilder();
   chooser.ProposeCopies(chosen_rows, DecodeRows(rows.vectors(), positions),
                         trains_routing ? &gainers : nullptr);
   std::ranges::stable_sort(proposals, {}, &EntryProposal::row);
@@ -421,12 +438,15 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
   }
   if (!trains_routing) return trial;
 
-  *trial.demands[model.partition()].mutable_readers() = chooser.FindReaders();
+  chooser.FindReaders(trial.demands[model.partition()]);
   for (auto& [owner, demand] : trial.demands) {
     std::vector<uint64_t> lists;
     for (const uint32_t index : demand.lists()) lists.push_back(ListId{owner, index}.Pack());
     demand.set_source(inputs.model.partition());
     *demand.mutable_gainers() = gainers.GetMeans(lists);
+    for (const uint32_t index : demand.gainers().lists()) {
+      demand.add_measured_entry_counts(gainers.GetCallCount(ListId{owner, index}.Pack()));
+    }
   }
   return trial;
 }

@@ -35,7 +35,7 @@ struct ChoiceInputs {
   const ByPartition<pb::ListState>& states;  // Of the neighbors.
 };
 
-// The rows that the trials use, which are far smaller than the partition's `vectors`.
+// The rows that the trials use, in a quarter of the size of the partition's `vectors`.
 pb::RowSubset SelectTrialRows(const pb::ListModel& model, MatrixView vectors);
 
 struct Trial {
@@ -43,7 +43,7 @@ struct Trial {
   pb::SampledChoices choices;
 };
 
-// Chooses lists for about half of the SelectTrialRows `rows`. All but the first
+// Chooses lists for about an eighth of the SelectTrialRows `rows`. All but the first
 // and the last of the `trial_count` trials also train the routing.
 Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
                const pb::RowSubset& rows, uint32_t trial_index, uint32_t trial_count);

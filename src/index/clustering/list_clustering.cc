@@ -23,18 +23,21 @@ constexpr int kPathPassCount = 6;
 // Lists need slack so that most primaries get their nearest one.
 constexpr double kMaxPrimaryShare = 0.85;
 // A row is hot if its demand is at least this share of the mean.
-constexpr double kMinHotDemand = 0.2;
+constexpr double kMinHotDemand = 0.4;
+// So are as many others as leave the cold rows this share of the demand for their partition, or for
+// as many average rows.
+constexpr double kMaxColdDemandShare = 0.04;
 // With fewer cold rows than this share, all are hot: they take little room there, and hard queries
 // need them.
 constexpr double kMinColdShare = 0.5;
 // A hot row adds room for `copies` entries. Above this relative demand, its room grows with the
 // square root. Dense lists repeat each other, and crowd out the far ones that a hard query needs.
-constexpr double kHighDemand = 3;
+constexpr double kHighDemand = 6;
 // The limit of that room for each row of a partition, relative to `copies`. It bounds the memory of
 // a task.
 constexpr double kMaxRelativeCopies = 3;
 // The gain of a row's last copy, relative to the mean gain of its entries.
-constexpr double kInitialPriceShare = 0.1;
+constexpr double kInitialPriceShare = 0.05;
 
 size_t CountLists(const pb::ListModel& model) {
   return std::reduce(model.group_sizes().begin(), model.group_sizes().end());
@@ -136,12 +139,26 @@ std::vector<double> MeasureDemands(Metric metric, const pb::ListModel& model, Ma
   return demands;
 }
 
+double FindMinHotDemand(std::vector<double> demands, double mean_demand) {
+  std::ranges::sort(demands);
+  double remaining_demand =
+      kMaxColdDemandShare *
+      std::max(mean_demand * demands.size(), std::accumulate(demands.begin(), demands.end(), 0.0));
+  for (const double demand : demands) {
+    remaining_demand -= demand;
+    if (remaining_demand < 0) return std::min(demand, kMinHotDemand * mean_demand);
+  }
+  return kMinHotDemand * mean_demand;
+}
+
 // Divides the rows into hot and cold ones, and adds the lists of both.
 void AddAllLists(const ClusteringOptions& options, MatrixView vectors,
                  std::span<const double> demands, pb::ListModel& model) {
   std::vector<uint32_t> rows = MakeIndexRange(demands.size());
+  const double min_hot_demand =
+      FindMinHotDemand({demands.begin(), demands.end()}, model.mean_demand());
   size_t cold_count = std::ranges::stable_partition(rows, [&](uint32_t row) {
-                        return demands[row] >= kMinHotDemand * model.mean_demand();
+                        return demands[row] >= min_hot_demand;
                       }).size();
   if (cold_count < kMinColdShare * rows.size()) cold_count = 0;
   const auto hot_rows = std::span(rows).first(rows.size() - cold_count);
@@ -181,10 +198,10 @@ std::vector<std::vector<uint32_t>> AcceptProposals(std::span<const EntryProposal
   return members;
 }
 
-// Sets the group blocks and the router section of `layout`. `cells` and `primary_counts` describe
+// Sets the group blocks and the router section of `layout`. The cells and `primary_counts` describe
 // the lists of `partition`, and `group_ends` has the index past the last list of each group.
 void EncodeRoutingData(Metric metric, uint32_t partition, const Cells& cells,
-                       std::span<const uint16_t> primary_counts,
+                       const Cells& untrained_cells, std::span<const uint16_t> primary_counts,
                        std::span<const uint32_t> group_ends, PartitionLayout& layout) {
   const PairFunction function = GetPairFunction(metric);
   Cells groups(cells.centroids.dimension());
@@ -196,7 +213,7 @@ void EncodeRoutingData(Metric metric, uint32_t partition, const Cells& cells,
     std::iota(indices.begin(), indices.end(), first_list);
     const Cells lists = cells.Gather(indices);
     const std::vector counts(primary_counts.begin() + first_list, primary_counts.begin() + end);
-    AppendParentCell(function, lists, groups);
+    AppendTrainedParentCell(function, lists, untrained_cells.Gather(indices), groups);
     group_primary_counts.push_back(std::reduce(counts.begin(), counts.end(), 0U));
     layout.group_blocks.push_back(
         GroupBlock({partition, first_list}, CentroidBlock(function, lists), counts).Serialize());
@@ -233,8 +250,7 @@ ClusteredPartition ClusterPartition(const ClusteringOptions& options, const Part
   state.mutable_biases()->Assign(cells.biases.begin(), cells.biases.end());
   const double demand_per_entry = std::accumulate(demands.begin(), demands.end(), 0.0) /
                                   ((model.hot_list_count() + 1.0) * options.list_capacity);
-  const double min_demand_per_entry =
-      model.mean_demand() * std::sqrt(kMinHotDemand) / options.copies;
+  const double min_demand_per_entry = model.mean_demand() / options.copies;
   state.mutable_prices()->Resize(
       list_count, kInitialPriceShare * std::max(demand_per_entry, min_demand_per_entry));
   return result;
@@ -258,11 +274,11 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel&
     }
     primary_counts.push_back(primaries[list].size());
   }
-  Cells cells = MakeCells(options.metric, model, vectors, primaries, entries);
-  for (const pb::RoutingShift& step : shifts.steps()) {
-    ShiftCells(options.metric, model, step, cells);
-  }
-  EncodeRoutingData(options.metric, model.partition(), cells, primary_counts, group_ends, layout);
+  const Cells untrained_cells = MakeCells(options.metric, model, vectors, primaries, entries);
+  Cells cells = untrained_cells;
+  ShiftCells(model, shifts, cells);
+  EncodeRoutingData(options.metric, model.partition(), cells, untrained_cells, primary_counts,
+                    group_ends, layout);
   return layout;
 }
 

@@ -1,6 +1,6 @@
-// Decides which rows go to which lists, by the demand of training queries: the query log, and a
-// sample of the rows that stands in for what it lacks. Each step works on one partition, which owns
-// its rows, its lists and the training queries near it.
+// Decides which rows go to which lists, by the demand of training queries: the query log, queries
+// synthesized from it, and a sample of the rows that stands in for what it lacks. Each step works
+// on one partition, which owns its rows, its lists and the training queries near it.
 //
 //   1. AssignQueryOwners    Sends each training query to a partition.
 //   2. SampleRows           Publishes a sample of the partition's rows.
@@ -17,7 +17,7 @@
 // A step starts when the previous one has finished for all partitions. Each reads a bounded number
 // of other partitions' messages. All functions are single-threaded and bit-identical on every CPU
 // model. They must get the partition's canonical vectors in the same, random order, such as that of
-// a hash of their ids. A partition without vectors has no lists. journal/demand-training.md has the
+// a hash of their ids. A partition without vectors has no lists. journal/joint-training.md has the
 // measurements.
 #pragma once
 

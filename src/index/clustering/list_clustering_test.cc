@@ -6,9 +6,11 @@
 
 #include <gmock/gmock.h>
 
+#include "index/kernels/exact_search.h"
 #include "index/testing/clustered_index.h"
 #include "index/testing/list_fixtures.h"
 #include "util/random.h"
+#include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
@@ -153,6 +155,29 @@ TEST(ListClusteringTest, CopiesFollowDemandAndUnneededRowsStayFindable) {
   // The results alone fill 4 lists, and all rows 400.
   EXPECT_GT(index.MeasureRecall(vectors, queries, 200, 24), 0.9);
   EXPECT_GT(index.MeasureRecall(vectors, NegateRows(queries), 200, 40), 0.9);
+}
+
+// Returns the share of `results` whose primary is in a list that primaries fill by at most half.
+double MeasureHotShare(const ClusteredIndex& index, const GroundTruth& results) {
+  std::set<uint64_t> hot_rows;
+  for (const auto& entries : index.lists | std::views::join) {
+    auto primaries = entries | std::views::filter(&ClusteredIndex::Entry::is_primary);
+    if (std::ranges::distance(primaries) > kTopicOptions.list_capacity / 2.0) continue;
+    for (const auto& entry : primaries) hot_rows.insert(entry.row);
+  }
+  SampleMoments moments;
+  for (const ExactNeighbor& result : results | std::views::join) {
+    moments.AddValue(hot_rows.contains(result.id) ? 1 : 0);
+  }
+  return moments.GetMean();
+}
+
+TEST(ListClusteringTest, ShortLogMakesTheResultsOfSimilarQueriesHot) {
+  const Matrix vectors = MakeTopicVectors(20'000, 1);
+  const Matrix logged = NegateRows(MakeTopicVectors(2, 3));
+  const GroundTruth results =
+      SearchExactly(kInnerProduct, vectors, NegateRows(MakeTopicVectors(100, 2)), 200);
+  EXPECT_GT(MeasureHotShare(BuildClusteredIndex(kTopicOptions, vectors, 8, logged), results), 0.9);
 }
 
 TEST(ListClusteringTest, QueryLogRaisesRecallOfQueriesUnlikeTheRows) {

@@ -10,15 +10,17 @@
 namespace flashvec {
 namespace {
 
-constexpr uint32_t kTrialCount = 4;
+constexpr uint32_t kTrialCount = 12;
 // The time of a small build goes to the number of its stages, and its queries are cheap anyway.
+constexpr uint64_t kMinFullyTrainedRowCount = 1'000'000;
+constexpr uint32_t kMediumIndexTrialCount = 4;
 constexpr uint32_t kSmallIndexTrialCount = 2;
 constexpr uint64_t kMaxSmallIndexRowCount = 200'000;
 // The demand, relative to capacity, at which nearly all lists fill despite sampling noise.
 constexpr double kTargetDemand = 1.15;
 // Rows switch readily between similar lists but hardly change their number of copies. So a list's
 // own excess demand moves its price less than that of the whole neighborhood does.
-constexpr double kListExponent = 0.38;
+constexpr double kListExponent = 0.35;
 constexpr double kPartitionExponent = 0.15;
 constexpr double kNeighborhoodExponent = 0.8;
 
@@ -32,7 +34,8 @@ double GetLogExcess(double demand_ratio) {
 
 uint32_t GetTrialCount(const ClusteringOptions& options, uint64_t row_count) {
   if (options.copies == 1) return 0;
-  return row_count <= kMaxSmallIndexRowCount ? kSmallIndexTrialCount : kTrialCount;
+  if (row_count >= kMinFullyTrainedRowCount) return kTrialCount;
+  return row_count <= kMaxSmallIndexRowCount ? kSmallIndexTrialCount : kMediumIndexTrialCount;
 }
 
 void UpdatePrices(const ClusteringOptions& options, const pb::ListModel& model,

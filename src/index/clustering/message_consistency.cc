@@ -18,6 +18,11 @@ bool AreAllBelow(std::span<const uint32_t> indices, int64_t count) {
   return std::ranges::all_of(indices, [&](int64_t index) { return index < count; });
 }
 
+bool AreFiniteAndNonnegative(std::span<const float> values) {
+  return std::ranges::all_of(values,
+                             [](float value) { return value >= 0 && std::isfinite(value); });
+}
+
 bool IsConsistent(const pb::QuantizedRows& rows, int64_t dimension) {
   return std::cmp_equal(rows.codes().size(), rows.scales_size() * dimension) &&
          (rows.center_size() == dimension || (rows.scales().empty() && rows.center().empty()));
@@ -39,6 +44,7 @@ bool IsConsistent(const pb::TrainingQueries& queries) {
 bool IsConsistent(const pb::ListState& state) {
   return state.biases_size() == state.centroids().scales_size() &&
          state.prices_size() == state.biases_size() && std::isfinite(state.cumulative_excess()) &&
+         std::isfinite(state.entry_gain()) && std::isfinite(state.reader_weight()) &&
          std::ranges::all_of(state.prices(), [](float price) { return price >= 0; });
 }
 
@@ -76,14 +82,21 @@ bool IsConsistentClusteringMessage(const google::protobuf::Message& message, int
     return SumCounts(choices->list_counts()) == choices->lists_size();
   }
   if (const auto* demand = DynamicCastMessage<pb::CopyDemand>(&message)) {
-    return demand->entry_counts_size() == demand->lists_size();
+    return demand->entry_counts_size() == demand->lists_size() &&
+           demand->measured_entry_counts_size() == demand->gainers().lists_size() &&
+           demand->ramp_widths_size() == demand->readers().lists_size() &&
+           demand->reader_variances_size() == demand->readers().lists_size() &&
+           AreFiniteAndNonnegative(demand->ramp_widths()) &&
+           AreFiniteAndNonnegative(demand->reader_variances()) &&
+           std::isfinite(demand->gain_per_read());
   }
   if (const auto* means = DynamicCastMessage<pb::QueryMeans>(&message)) {
     return means->weights_size() == means->lists_size() &&
-           means->means().scales_size() == means->lists_size();
+           means->means().scales_size() == means->lists_size() &&
+           AreFiniteAndNonnegative(means->weights());
   }
-  if (const auto* step = DynamicCastMessage<pb::RoutingShift>(&message)) {
-    return step->offsets().scales_size() == step->readers().lists_size();
+  if (const auto* shifts = DynamicCastMessage<pb::RoutingShifts>(&message)) {
+    return shifts->centroids().scales_size() == shifts->biases_size();
   }
   return true;
 }
@@ -142,9 +155,7 @@ bool HasLists(const pb::ListModel& model, std::span<const pb::CopyDemand> demand
 }
 
 bool HasLists(const pb::ListModel& model, const pb::RoutingShifts& shifts) {
-  return std::ranges::all_of(shifts.steps(), [&](const pb::RoutingShift& step) {
-    return AreAllBelow(step.readers().lists(), SumCounts(model.group_sizes()));
-  });
+  return shifts.biases().empty() || shifts.biases_size() == SumCounts(model.group_sizes());
 }
 
 bool HasRows(const pb::ListModel& model, const pb::RowSubset& rows) {

@@ -14,23 +14,23 @@
 namespace flashvec {
 namespace {
 
-// The number of lists that a query reads: a guess, and then what it needed in the first trial for
-// kMeasuredRecall.
+// The number of lists that a query reads is a guess, and then what it needed in the last trial.
 constexpr double kInitialReadCount = 50;
-constexpr double kMaxReadCount = 400;
-constexpr double kMeasuredRecall = 0.88;
-// A query's own measurement is noisy, so the mean of its partition has the rest of the weight.
-constexpr double kOwnShare = 0.3;
-// The recall target is higher than kMeasuredRecall, and so is the largest k.
-constexpr double kReadScale = 1.3;
-// A found result saves a hard query more reads, so its weight grows with this power of its count.
-constexpr double kDifficultyExponent = 0.7;
-// A query publishes this many lists of its route, spread over this share of its read ramp.
+// Bounds the lists that are ranked for a query. A result beyond them counts at twice that rank.
+constexpr size_t kMaxRouteLength = 640;
+// The need is the geometric mean over this range of recalls, which is less noisy than one recall.
+constexpr double kMinMeasuredRecall = 0.8;
+constexpr double kMaxMeasuredRecall = 0.95;
+// Of a query's own measurement. The mean of its partition has the rest of the weight.
+constexpr double kOwnShare = 0.8;
+// Unseen queries and the largest k need more lists than were measured.
+constexpr double kReadScale = 1.4;
+// For FindNeighbors, a query publishes this many lists, spread over this share of its read ramp.
 constexpr size_t kRouteListCount = 16;
 constexpr double kRouteSpread = 0.1;
 // The ends of a read ramp, relative to the read count. Narrow ramps overfit the training queries.
 constexpr double kReadRampStart = 0.1;
-constexpr double kReadRampEnd = 3;
+constexpr double kReadRampEnd = 5;
 
 // Returns for each sampled row of `partitions` the indices in `lists` of the lists that it chose.
 std::vector<std::vector<uint32_t>> IndexChoices(const NearbyLists& lists,
@@ -64,9 +64,14 @@ class ReadCounter {
       for (const uint32_t list : lists_by_row_[row]) rank = std::min(rank, rank_by_list_[list]);
     }
     for (const Match& list : route) rank_by_list_[list.index] = UINT32_MAX;
-    const auto quantile = ranks.begin() + static_cast<ptrdiff_t>(ranks.size() * kMeasuredRecall);
-    std::ranges::nth_element(ranks, quantile);
-    return std::min<double>(*quantile, kMaxReadCount);
+    std::ranges::sort(ranks);
+    const auto first = static_cast<size_t>(ranks.size() * kMinMeasuredRecall);
+    const auto last = static_cast<size_t>(ranks.size() * kMaxMeasuredRecall);
+    double log_sum = 0;
+    for (size_t i = first; i <= last; ++i) {
+      log_sum += PortableLog2(std::min<double>(ranks[i], 2 * route.size()));
+    }
+    return PortableExp2(log_sum / (last - first + 1));
   }
 
  private:
@@ -108,7 +113,7 @@ void RouteQueries(Metric metric, const pb::SampledResults& results,
   std::vector<Route> routes;
   ByteScanner(lists.vectors)
       .FindBest(probes, MakeIndexRange(probes.size()),
-                choices.empty() ? kReadRampEnd * kInitialReadCount : kMaxReadCount,
+                choices.empty() ? kReadRampEnd * kInitialReadCount : kMaxRouteLength,
                 [&](size_t, std::span<const Match> route) {
                   routes.emplace_back(route.begin(), route.end());
                 });
@@ -126,9 +131,10 @@ void RouteQueries(Metric metric, const pb::SampledResults& results,
   }
   for (size_t query = 0; query < routes.size(); ++query) {
     const Route& route = routes[query];
-    queries.add_difficulties(PortableExp2(kDifficultyExponent * log_ratios[query]));
-    const double read_count = (choices.empty() ? 1 : kReadScale) * kInitialReadCount *
-                              PortableExp2(mean + kOwnShare * (log_ratios[query] - mean));
+    // A further result saves a query reads in proportion to those that it needs.
+    const double difficulty = PortableExp2(mean + kOwnShare * (log_ratios[query] - mean));
+    queries.add_difficulties(difficulty);
+    const double read_count = (choices.empty() ? 1 : kReadScale) * kInitialReadCount * difficulty;
     // In a small index, a query that read everything would not tell the lists apart.
     const size_t max_rank = std::min(lists.ids.size() - 1, lists.ids.size() / 6 + 1);
     const double end_rank = std::min<double>(kReadRampEnd * read_count, max_rank);

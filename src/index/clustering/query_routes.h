@@ -1,6 +1,7 @@
 // Step 5 of list_clustering.h: which lists each training query reads.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 #include "flashvec/internal/clustering.pb.h"
@@ -8,8 +9,8 @@
 
 namespace flashvec {
 
-// Whether the queries are routed after `trial_count` trials. Later prices settle on fixed routes.
-inline bool RoutesQueries(uint32_t trial_count) { return trial_count <= 1; }
+// Whether the queries are routed after `trial_count` trials. Their needs change less and less.
+inline bool RoutesQueries(uint32_t trial_count) { return std::has_single_bit(trial_count + 1); }
 
 // Sets how far each of a partition's `queries` reads: until it finds most of its `results` in the
 // lists that they chose in the last trial. `states` and `choices` have `results.partitions`, except

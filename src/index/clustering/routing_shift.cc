@@ -4,33 +4,75 @@
 #include <map>
 #include <numeric>
 
-#include "index/clustering/score_space.h"
 #include "index/routing/cell_geometry.h"
+#include "util/portable_math.h"
 
 namespace flashvec {
 namespace {
 
 // All lists move at once, so a full step overshoots.
-constexpr float kStepSize = 0.4F;
+constexpr float kMaxStepSize = 0.6F;
+// Later steps are smaller, so that the noise of the samples averages out and the prices settle.
+constexpr double kStepsPerHalving = 6;
+// A step changes the readers' scores in proportion to their variance. It diverges unless that
+// change is limited to about the width of their ramps.
+constexpr float kStepSizePerWidthRatio = 2.5F;
+// The largest change of a bias, relative to the width of the readers' ramps.
+constexpr double kMaxBiasStep = 0.14;
+
+// By list.
+struct Gainers {
+  Matrix means;
+  // A list that more queries read attracts more rows until its price follows. Its total gain would
+  // therefore make the biases diverge.
+  std::vector<float> entry_gains;
+};
+
+Gainers MergeGainers(std::span<const pb::CopyDemand> demands, size_t list_count, size_t dimension) {
+  // Sums must not depend on the order of arrival.
+  std::map<uint32_t, const pb::CopyDemand*> demands_by_source;
+  for (const pb::CopyDemand& demand : demands) demands_by_source[demand.source()] = &demand;
+  Gainers result{Matrix(list_count, dimension), std::vector<float>(list_count)};
+  std::vector<float> entry_counts(list_count);
+  for (const auto& [source, demand] : demands_by_source) {
+    const pb::QueryMeans& gainers = demand->gainers();
+    const Matrix means = DecodeRows(gainers.means());
+    for (int i = 0; i < gainers.lists_size(); ++i) {
+      const uint32_t list = gainers.lists(i);
+      const float weight = gainers.weights(i);
+      const std::span<float> sum = result.means.row(list);
+      for (size_t j = 0; const float value : means.row(i)) sum[j++] += weight * value;
+      result.entry_gains[list] += weight;
+      entry_counts[list] += demand->measured_entry_counts(i);
+    }
+  }
+  for (size_t list = 0; list < list_count; ++list) {
+    if (result.entry_gains[list] == 0) continue;
+    for (float& value : result.means.row(list)) value /= result.entry_gains[list];
+    result.entry_gains[list] /= entry_counts[list] + 1;
+  }
+  return result;
+}
 
 }  // namespace
 
-void QueryMeanBuilder::AddQueries(uint64_t list, MatrixView queries, std::span<const uint32_t> rows,
+void QueryMeanBuilder::AddQueries(uint64_t list, std::span<const uint32_t> indices,
                                   std::span<const float> weights) {
   Sum& sum = sums_[list];
-  sum.values.resize(dimension_);
-  AddWeightedRows(queries, rows, weights, sum.values);
-  sum.weight = std::accumulate(weights.begin(), weights.begin() + rows.size(), sum.weight);
+  sum.values.resize(space_.dimension());
+  AddResiduals(queries_, indices, weights, sum.values);
+  sum.weight = std::accumulate(weights.begin(), weights.begin() + indices.size(), sum.weight);
+  ++sum.call_count;
 }
 
 pb::QueryMeans QueryMeanBuilder::GetMeans(std::span<const uint64_t> lists) const {
   pb::QueryMeans result;
-  Matrix means(0, dimension_);
+  Matrix means(0, space_.dimension());
   for (const uint64_t list : lists) {
     const auto sum = sums_.find(list);
     if (sum == sums_.end() || sum->second.weight == 0) continue;
     means.AppendRow(sum->second.values);
-    for (float& value : means.row(means.row_count() - 1)) value /= sum->second.weight;
+    space_.ConvertToMeanQuery(sum->second.weight, means.row(means.row_count() - 1));
     result.add_lists(static_cast<uint32_t>(list));
     result.add_weights(sum->second.weight);
   }
@@ -38,57 +80,73 @@ pb::QueryMeans QueryMeanBuilder::GetMeans(std::span<const uint64_t> lists) const
   return result;
 }
 
+float GetGainPerRead(std::span<const pb::PartitionEdge> neighbors,
+                     const ByPartition<pb::ListState>& states) {
+  double entry_gain = 0;
+  double reader_weight = 0;
+  for (const pb::PartitionEdge& edge : neighbors) {
+    entry_gain += states.at(edge.partition()).entry_gain();
+    reader_weight += states.at(edge.partition()).reader_weight();
+  }
+  return reader_weight > 0 ? entry_gain / reader_weight : 0;
+}
+
 void TrainRouting(Metric metric, const pb::ListModel& model,
                   std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts,
                   pb::ListState& state) {
   const auto own = std::ranges::find_if(demands, &pb::CopyDemand::has_readers);
-  if (own == demands.end()) return;
-  const Matrix reader_means = DecodeRows(own->readers().means());
+  if (own == demands.end() || own->readers().lists().empty()) return;
+  const pb::QueryMeans& readers = own->readers();
+  const Matrix reader_means = DecodeRows(readers.means());
+  const Gainers gainers = MergeGainers(demands, state.biases_size(), model.center_size());
 
-  // Sums must not depend on the order of arrival.
-  std::map<uint32_t, const pb::QueryMeans*> gainers_by_source;
-  for (const pb::CopyDemand& demand : demands) {
-    gainers_by_source[demand.source()] = &demand.gainers();
-  }
-  QueryMeanBuilder builder(reader_means.dimension());
-  for (const auto& [source, gainers] : gainers_by_source) {
-    const Matrix means = DecodeRows(gainers->means());
-    for (uint32_t i = 0; i < means.row_count(); ++i) {
-      builder.AddQueries(gainers->lists(i), means, {&i, 1},
-                         std::span(gainers->weights()).subspan(i, 1));
-    }
-  }
-
-  pb::RoutingShift& step = *shifts.add_steps();
-  *step.mutable_readers() = own->readers();
-  Matrix offsets(reader_means.row_count(), reader_means.dimension());
-  for (size_t i = 0; const uint64_t list : own->readers().lists()) {
-    // The center of a single mean is that mean.
-    const pb::QueryMeans gainers = builder.GetMeans({&list, 1});
-    if (!gainers.lists().empty()) {
-      std::ranges::transform(
-          gainers.means().center(), reader_means.row(i), offsets.row(i).begin(),
-          [](float gainer, float reader) { return kStepSize * (gainer - reader); });
-    }
-    ++i;
-  }
-  *step.mutable_offsets() = QuantizeRows(offsets);
+  double total_gain = 0;
+  for (const uint32_t list : readers.lists()) total_gain += gainers.entry_gains[list];
+  state.set_entry_gain(total_gain);
+  state.set_reader_weight(std::accumulate(readers.weights().begin(), readers.weights().end(), 0.0));
+  const double gain_per_read =
+      own->gain_per_read() > 0 ? own->gain_per_read() : total_gain / state.reader_weight();
 
   Cells cells(model.center_size());
   cells.centroids = DecodeRows(state.centroids());
   cells.biases.assign(state.biases().begin(), state.biases().end());
-  ShiftCells(metric, model, step, cells);
+  const float decay = PortableExp2(-(shifts.step_count() / kStepsPerHalving));
+  const float score_gradient = GetHotListScoreGradient(metric, model.max_centroid_norm());
+  std::vector<float> offset(model.center_size());
+  for (int i = 0; i < readers.lists_size(); ++i) {
+    const uint32_t list = readers.lists(i);
+    const float width = own->ramp_widths(i);
+    const double gain = gainers.entry_gains[list];
+    const double expected_gain = gain_per_read * readers.weights(i);
+    if (expected_gain > 0) {
+      cells.biases[list] -=
+          decay * kMaxBiasStep * width * (gain - expected_gain) / (gain + expected_gain);
+    }
+    if (gain == 0 || own->reader_variances(i) == 0) continue;
+    const float step_size =
+        decay * std::min(kMaxStepSize, kStepSizePerWidthRatio * width / own->reader_variances(i) /
+                                           score_gradient);
+    std::ranges::transform(
+        gainers.means.row(list), reader_means.row(i), offset.begin(),
+        [&](float gainer, float reader) { return step_size * (gainer - reader); });
+    MoveHotListCell(metric, model.max_centroid_norm(), offset, reader_means.row(i), list, cells);
+  }
   *state.mutable_centroids() = QuantizeRows(cells.centroids);
   state.mutable_biases()->Assign(cells.biases.begin(), cells.biases.end());
+  shifts.set_step_count(shifts.step_count() + 1);
+  *shifts.mutable_centroids() = state.centroids();
+  *shifts.mutable_biases() = state.biases();
 }
 
-void ShiftCells(Metric metric, const pb::ListModel& model, const pb::RoutingShift& step,
-                Cells& cells) {
-  const Matrix offsets = DecodeRows(step.offsets());
-  const Matrix reader_means = DecodeRows(step.readers().means());
-  for (int i = 0; i < step.readers().lists_size(); ++i) {
-    MoveHotListCell(metric, model.max_centroid_norm(), offsets.row(i), reader_means.row(i),
-                    step.readers().lists(i), cells);
+void ShiftCells(const pb::ListModel& model, const pb::RoutingShifts& shifts, Cells& cells) {
+  if (shifts.biases().empty()) return;
+  const Matrix centroids = DecodeRows(shifts.centroids());
+  for (uint32_t list = 0; list < model.hot_list_count(); ++list) {
+    // Quantization blurs the lists of a tight cluster far from the center of its partition.
+    const float step = shifts.centroids().scales(list);
+    if (cells.radii[list] * cells.radii[list] < step * step * model.center_size()) continue;
+    std::ranges::copy(centroids.row(list), cells.centroids.row(list).begin());
+    cells.biases[list] = shifts.biases(list);
   }
 }
 

@@ -2,14 +2,31 @@
 
 #include <algorithm>
 
+#include "util/portable_math.h"
+
 namespace flashvec {
 namespace {
 
-// `depth` is 0 at the end of a result ramp and 1 at its start. The best results count most, since
-// a query with a small k needs them in its first few lists.
+// The depth is 0 at the end of a result ramp and 1 at its start. Scores grow with the logarithm of
+// the rank.
+float GetResultDepth(double sampled_rank) {
+  return PortableLog2(kResultRampEnd / sampled_rank) /
+         PortableLog2(static_cast<double>(kResultRampEnd) / kResultRampStart);
+}
+
+// The best results count most, since a query with a small k needs them in its first few lists.
 float GetResultValue(float depth) {
   depth = std::min(depth, 1.5F);
-  return 0.7F * depth * (1 + depth * depth * depth);
+  return depth * (1 + depth * depth * depth);
+}
+
+// Returns the factor that gives the results in a ramp the mean value of a linear one, 1/2.
+float GetValueScale() {
+  float sum = 0;
+  for (size_t rank = 1; rank <= kResultRampEnd; ++rank) {
+    sum += GetResultValue(GetResultDepth(rank));
+  }
+  return kResultRampEnd / (2 * sum);
 }
 
 }  // namespace
@@ -19,12 +36,13 @@ float GetRampSlope(const pb::ScoreRamps& ramps, size_t index) {
 }
 
 RowDemand::RowDemand(const ScoreSpace& space, const ReceivedQueries& received) : space_(space) {
+  const float weight_scale = received.stride() * GetValueScale();
   for (const auto& [owner, subset] : received.subsets()) {
     const pb::TrainingQueries& source = subset.queries();
     for (int index = 0; index < source.weights_size(); ++index) {
       queries_.push_back({.source = &source,
                           .index = static_cast<uint32_t>(index),
-                          .weight = source.weights(index) * received.stride(),
+                          .weight = source.weights(index) * weight_scale,
                           .result_end = source.result_ramps().ends(index),
                           .result_slope = GetRampSlope(source.result_ramps(), index)});
     }

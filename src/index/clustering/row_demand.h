@@ -14,6 +14,11 @@
 
 namespace flashvec {
 
+// The ranks among the sampled rows between which the probability of being a result falls to 0. A
+// wide ramp covers a range of k, and smooths the demand for the sake of unseen queries.
+inline constexpr size_t kResultRampStart = 5;
+inline constexpr size_t kResultRampEnd = 192;
+
 // The factor that turns a score minus the end of the ramp at `index` into its probability.
 float GetRampSlope(const pb::ScoreRamps& ramps, size_t index);
 

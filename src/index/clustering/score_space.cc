@@ -11,6 +11,7 @@
 #include "index/kernels/kmeans.h"
 #include "index/kernels/selection.h"
 #include "index/routing/cell_geometry.h"
+#include "util/random.h"
 #include "util/sample_statistics.h"
 
 namespace flashvec {
@@ -19,6 +20,7 @@ namespace {
 // The scores of a tile of probes against a chunk of vectors stay in the L2 cache.
 constexpr size_t kChunkSize = 1024;
 constexpr size_t kTileSize = 48;
+constexpr size_t kSampleStride = 24;
 
 float ComputeProduct(std::span<const float> left, std::span<const float> right) {
   // Independent partial sums, in a fixed order, let the compiler vectorize the loop.
@@ -34,39 +36,34 @@ float ComputeProduct(std::span<const float> left, std::span<const float> right) 
 // The matches of one probe so far.
 struct ProbeState {
   float max_score = 0;
+  size_t best_count = 0;  // Only for FindBest.
   std::vector<Match> matches;
 };
 
-// Calls `prune` for a probe after each chunk, and `finish` with its position after the last.
+// Replaces the matches in `states`, one for each probe of `tile`, and calls `prune` for a probe
+// after each chunk.
 void ScanChunks(std::span<const BytePanels> chunks, std::span<const uint32_t> indices,
-                const ByteVectors& probes, std::span<const uint32_t> probe_indices, float max_score,
-                absl::FunctionRef<void(ProbeState&)> prune,
-                absl::FunctionRef<void(size_t, ProbeState&)> finish) {
-  std::array<ProbeState, kTileSize> states;
+                const ByteVectors& probes, std::span<const uint32_t> tile, ProbeState* states,
+                hwy::AlignedVector<float>& scores, absl::FunctionRef<void(ProbeState&)> prune) {
   std::array<uint32_t, kChunkSize> columns;
-  hwy::AlignedVector<float> scores;
-  for (size_t first = 0; first < probe_indices.size(); first += kTileSize) {
-    const auto tile =
-        probe_indices.subspan(first, std::min(kTileSize, probe_indices.size() - first));
-    for (ProbeState& state : states) {
-      state.max_score = max_score;
-      state.matches.clear();
-    }
-    for (size_t chunk = 0; chunk < chunks.size(); ++chunk) {
-      const auto chunk_indices = indices.subspan(chunk * kChunkSize);
-      ComputeByteScores(probes, tile, chunks[chunk], scores);
-      for (size_t i = 0; i < tile.size(); ++i) {
-        const std::span row(&scores[i * chunks[chunk].stride()],
-                            std::min(kChunkSize, chunk_indices.size()));
-        const size_t count = SelectInRange(row, -HUGE_VALF, states[i].max_score, 0, columns.data());
-        for (const uint32_t column : std::span(columns).first(count)) {
-          states[i].matches.push_back({row[column], chunk_indices[column]});
-        }
-        prune(states[i]);
+  for (size_t i = 0; i < tile.size(); ++i) states[i].matches.clear();
+  for (size_t chunk = 0; chunk < chunks.size(); ++chunk) {
+    const auto chunk_indices = indices.subspan(chunk * kChunkSize);
+    ComputeByteScores(probes, tile, chunks[chunk], scores);
+    for (size_t i = 0; i < tile.size(); ++i) {
+      const std::span row(&scores[i * chunks[chunk].stride()],
+                          std::min(kChunkSize, chunk_indices.size()));
+      const size_t count = SelectInRange(row, -HUGE_VALF, states[i].max_score, 0, columns.data());
+      for (const uint32_t column : std::span(columns).first(count)) {
+        states[i].matches.push_back({row[column], chunk_indices[column]});
       }
+      prune(states[i]);
     }
-    for (size_t i = 0; i < tile.size(); ++i) finish(first + i, states[i]);
   }
+}
+
+std::span<const uint32_t> GetTile(std::span<const uint32_t> probe_indices, size_t first) {
+  return probe_indices.subspan(first, std::min(kTileSize, probe_indices.size() - first));
 }
 
 }  // namespace
@@ -162,45 +159,99 @@ void ScoreSpace::AppendTargets(MatrixView targets, ByteVectors& result) const {
   }
 }
 
+float ScoreSpace::EstimateQueryVariance(const ByteVectors& queries,
+                                        std::span<const uint32_t> indices) const {
+  constexpr size_t kPairCount = 32;
+  constexpr std::array kSigns = {1.0F, -1.0F};
+  if (indices.empty()) return 0;
+  Random random(indices.size());
+  float variance = 0;
+  std::vector<float> difference;
+  for (size_t i = 0; i < kPairCount; ++i) {
+    const std::array pair = {indices[random.NextBelow(indices.size())],
+                             indices[random.NextBelow(indices.size())]};
+    difference.assign(dimension(), 0);
+    AddResiduals(queries, pair, kSigns, difference);
+    variance += ComputeSquaredNorm(difference) / (2 * kPairCount);
+  }
+  return is_product_ ? 4 * variance : variance;
+}
+
+void ScoreSpace::ConvertToMeanQuery(float total_weight, std::span<float> sum) const {
+  const float factor = is_product_ ? 2 : 1;
+  for (size_t i = 0; i < sum.size(); ++i)
+    sum[i] = query_center_[i] + sum[i] / total_weight * factor;
+}
+
 ByteScanner::ByteScanner(const ByteVectors& vectors, std::vector<uint32_t> indices)
     : indices_(std::move(indices)) {
   for (size_t first = 0; first < indices_.size(); first += kChunkSize) {
     chunks_.emplace_back().Assign(
         vectors, std::span(indices_).subspan(first, std::min(kChunkSize, indices_.size() - first)));
   }
+  std::vector<uint32_t> sample(indices_.size() / kSampleStride);
+  for (size_t i = 0; i < sample.size(); ++i) sample[i] = indices_[i * kSampleStride];
+  sample_.Assign(vectors, sample);
 }
 
 void ByteScanner::FindBest(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
-                           size_t count, Visitor visit) const {
+                           std::span<const size_t> counts, Visitor visit) const {
   Selector selector;
   std::vector<float> scores;
   std::vector<Match> best;
-  const auto keep_best = [&](std::vector<Match>& matches) {
+  const auto keep_best = [&](ProbeState& state) {
+    std::vector<Match>& matches = state.matches;
     scores.resize(matches.size());
     std::ranges::transform(matches, scores.begin(), &Match::score);
     best.clear();
-    for (const uint32_t i : selector.SelectSmallest(scores, count)) best.push_back(matches[i]);
+    for (const uint32_t i : selector.SelectSmallest(scores, state.best_count)) {
+      best.push_back(matches[i]);
+    }
     matches.swap(best);
   };
-  ScanChunks(
-      chunks_, indices_, probes, probe_indices, HUGE_VALF,
-      [&](ProbeState& state) {
-        if (state.matches.size() <= 3 * count) return;
-        keep_best(state.matches);
-        state.max_score = std::nextafter(state.matches.back().score, -HUGE_VALF);
-      },
-      [&](size_t position, ProbeState& state) {
-        keep_best(state.matches);
-        visit(position, state.matches);
-      });
+  const auto prune = [&](ProbeState& state) {
+    if (state.matches.size() <= 4 * state.best_count) return;
+    keep_best(state);
+    state.max_score = std::nextafter(state.matches.back().score, -HUGE_VALF);
+  };
+  const size_t sample_size = indices_.size() / kSampleStride;
+  std::array<ProbeState, kTileSize> states;
+  hwy::AlignedVector<float> tile_scores;
+  for (size_t first = 0; first < probe_indices.size(); first += kTileSize) {
+    const auto tile = GetTile(probe_indices, first);
+    ComputeByteScores(probes, tile, sample_, tile_scores);
+    for (size_t i = 0; i < tile.size(); ++i) {
+      states[i].max_score = HUGE_VALF;
+      states[i].best_count = counts[first + i];
+      // Two standard deviations above the expected number of the best vectors in the sample.
+      const double mean_rank = static_cast<double>(states[i].best_count) / kSampleStride;
+      const auto sample_rank = static_cast<size_t>(mean_rank + 2 * std::sqrt(mean_rank) + 3);
+      if (sample_rank >= sample_size) continue;
+      selector.SelectSmallest({&tile_scores[i * sample_.stride()], sample_size}, sample_rank);
+      states[i].max_score = selector.smallest_scores().back();
+    }
+    ScanChunks(chunks_, indices_, probes, tile, states.data(), tile_scores, prune);
+    for (size_t i = 0; i < tile.size(); ++i) {
+      if (states[i].matches.size() < std::min(states[i].best_count, indices_.size())) {
+        states[i].max_score = HUGE_VALF;
+        ScanChunks(chunks_, indices_, probes, tile.subspan(i, 1), &states[i], tile_scores, prune);
+      }
+      keep_best(states[i]);
+      visit(first + i, states[i].matches);
+    }
+  }
 }
 
 void ByteScanner::FindNegative(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
                                Visitor visit) const {
-  ScanChunks(
-      chunks_, indices_, probes, probe_indices, -std::numeric_limits<float>::min(),
-      [](ProbeState&) {},
-      [&](size_t position, ProbeState& state) { visit(position, state.matches); });
+  std::array<ProbeState, kTileSize> states;
+  states.fill({.max_score = -std::numeric_limits<float>::min()});
+  hwy::AlignedVector<float> scores;
+  for (size_t first = 0; first < probe_indices.size(); first += kTileSize) {
+    const auto tile = GetTile(probe_indices, first);
+    ScanChunks(chunks_, indices_, probes, tile, states.data(), scores, [](ProbeState&) {});
+    for (size_t i = 0; i < tile.size(); ++i) visit(first + i, states[i].matches);
+  }
 }
 
 }  // namespace flashvec

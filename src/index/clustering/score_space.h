@@ -18,12 +18,11 @@ namespace flashvec {
 // Returns 0 to `count` - 1.
 std::vector<uint32_t> MakeIndexRange(size_t count);
 
-// Zero if there are no `rows`.
 // Returns the indices of `rows`, without each row that has over 100 times the median norm and would
 // alone move the mean by over a tenth of that norm.
 std::vector<uint32_t> ListInlierRows(MatrixView rows);
 
-// The mean of ListInlierRows.
+// The mean of ListInlierRows, or zero if there are no `rows`.
 std::vector<float> ComputeCenter(MatrixView rows);
 
 pb::QuantizedRows QuantizeRows(MatrixView rows);
@@ -40,6 +39,14 @@ class ScoreSpace {
   // `queries` are routing queries.
   void AppendQueries(MatrixView queries, ByteVectors& result) const;
   void AppendTargets(MatrixView targets, ByteVectors& result) const;
+
+  size_t dimension() const { return query_center_.size(); }
+
+  // Estimates the mean squared distance of `queries` at `indices` from their mean.
+  float EstimateQueryVariance(const ByteVectors& queries, std::span<const uint32_t> indices) const;
+
+  // Replaces `sum`, from AddResiduals of queries with the positive `total_weight`, with their mean.
+  void ConvertToMeanQuery(float total_weight, std::span<float> sum) const;
 
  private:
   bool is_product_;
@@ -65,7 +72,12 @@ class ByteScanner {
 
   // The matches are the `count` best by ascending score.
   void FindBest(const ByteVectors& probes, std::span<const uint32_t> probe_indices, size_t count,
-                Visitor visit) const;
+                Visitor visit) const {
+    FindBest(probes, probe_indices, std::vector(probe_indices.size(), count), visit);
+  }
+  // The same with a positive count for each of `probe_indices`.
+  void FindBest(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
+                std::span<const size_t> counts, Visitor visit) const;
 
   // The matches are all with a negative score.
   void FindNegative(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
@@ -74,6 +86,7 @@ class ByteScanner {
  private:
   std::vector<uint32_t> indices_;
   std::vector<BytePanels> chunks_;
+  BytePanels sample_;  // Evenly spaced vectors, whose scores predict the last score of FindBest.
 };
 
 }  // namespace flashvec

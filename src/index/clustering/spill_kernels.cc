@@ -195,26 +195,32 @@ int32_t ComputeDotProductKernel(std::span<const int16_t> left, const int16_t* ri
 #endif
 }
 
-void AddWeightedRowsKernel(MatrixView vectors, std::span<const uint32_t> rows,
-                           std::span<const float> weights, std::span<float> sum) {
+void AddResidualsKernel(const ByteVectors& vectors, std::span<const uint32_t> indices,
+                        std::span<const float> weights, std::span<float> sum) {
   const FloatTag tag;
   const size_t lanes = hn::Lanes(tag);
+  const auto get_bytes = [&](size_t i) {
+    return reinterpret_cast<const uint8_t*>(&vectors.words[indices[i] * vectors.word_count]);
+  };
+  const auto load_codes = [&](const uint8_t* bytes) HWY_ATTR {
+    const Ints codes = hn::PromoteTo(IntTag(), hn::LoadU(hn::Rebind<uint8_t, FloatTag>(), bytes));
+    return hn::ConvertTo(tag, hn::Sub(codes, hn::Set(IntTag(), 64)));
+  };
   size_t first = 0;
   for (; first + 2 * lanes <= sum.size(); first += 2 * lanes) {
     auto low = hn::LoadU(tag, &sum[first]);
     auto high = hn::LoadU(tag, &sum[first + lanes]);
-    for (size_t i = 0; i < rows.size(); ++i) {
-      const float* values = &vectors.row(rows[i])[first];
-      const auto weight = hn::Set(tag, weights[i]);
-      low = hn::Add(low, hn::Mul(weight, hn::LoadU(tag, values)));
-      high = hn::Add(high, hn::Mul(weight, hn::LoadU(tag, values + lanes)));
+    for (size_t i = 0; i < indices.size(); ++i) {
+      const auto factor = hn::Set(tag, weights[i] * vectors.scales[indices[i]]);
+      low = hn::Add(low, hn::Mul(factor, load_codes(get_bytes(i) + first)));
+      high = hn::Add(high, hn::Mul(factor, load_codes(get_bytes(i) + first + lanes)));
     }
     hn::StoreU(low, tag, &sum[first]);
     hn::StoreU(high, tag, &sum[first + lanes]);
   }
-  for (size_t i = 0; first < sum.size() && i < rows.size(); ++i) {
-    const std::span<const float> values = vectors.row(rows[i]);
-    for (size_t j = first; j < sum.size(); ++j) sum[j] += weights[i] * values[j];
+  for (size_t i = 0; first < sum.size() && i < indices.size(); ++i) {
+    const float factor = weights[i] * vectors.scales[indices[i]];
+    for (size_t j = first; j < sum.size(); ++j) sum[j] += factor * (get_bytes(i)[j] - 64);
   }
 }
 
@@ -226,7 +232,7 @@ HWY_AFTER_NAMESPACE();
 namespace flashvec {
 namespace {
 
-HWY_EXPORT(AddWeightedRowsKernel);
+HWY_EXPORT(AddResidualsKernel);
 HWY_EXPORT(QuantizeKernel);
 HWY_EXPORT(ComputeByteScoresKernel);
 HWY_EXPORT(ApplyRampsKernel);
@@ -280,9 +286,9 @@ int32_t ComputeDotProduct(std::span<const int16_t> left, const int16_t* right) {
   return HWY_DYNAMIC_DISPATCH(ComputeDotProductKernel)(left, right);
 }
 
-void AddWeightedRows(MatrixView vectors, std::span<const uint32_t> rows,
-                     std::span<const float> weights, std::span<float> sum) {
-  HWY_DYNAMIC_DISPATCH(AddWeightedRowsKernel)(vectors, rows, weights, sum);
+void AddResiduals(const ByteVectors& vectors, std::span<const uint32_t> indices,
+                  std::span<const float> weights, std::span<float> sum) {
+  HWY_DYNAMIC_DISPATCH(AddResidualsKernel)(vectors, indices, weights, sum);
 }
 
 }  // namespace flashvec

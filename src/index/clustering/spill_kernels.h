@@ -60,8 +60,8 @@ void ApplyRamps(const float* scores, std::span<const float> ends, std::span<cons
 // The size of `left` is a multiple of BytePanels::kPanelWidth, and the result must fit.
 int32_t ComputeDotProduct(std::span<const int16_t> left, const int16_t* right);
 
-// Adds row rows[i] of `vectors`, times weights[i], to `sum` for each i in order.
-void AddWeightedRows(MatrixView vectors, std::span<const uint32_t> rows,
-                     std::span<const float> weights, std::span<float> sum);
+// Adds the residual of each of `vectors` at `indices`, times its weight, to `sum` in order.
+void AddResiduals(const ByteVectors& vectors, std::span<const uint32_t> indices,
+                  std::span<const float> weights, std::span<float> sum);
 
 }  // namespace flashvec

@@ -7,6 +7,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "index/clustering/query_synthesis.h"
+#include "index/clustering/row_demand.h"
 #include "index/clustering/score_space.h"
 #include "index/routing/cell_geometry.h"
 #include "util/hash.h"
@@ -17,10 +19,10 @@ namespace {
 
 constexpr uint64_t kStandInSeed = 21;
 constexpr float kLoggedQueryWeight = 2;
+constexpr float kSyntheticQueryWeight = 1.5F;
 // Of each kind of query that a partition owns, in vector components.
 constexpr size_t kMaxOwnedValueCount = 524288;
-constexpr uint32_t kVotesPerQuery = 128;
-constexpr size_t kMaxSearchedPartitionCount = 128;
+constexpr size_t kMaxSearchedPartitionCount = 256;
 // The limits of the long rows: for the components of their sample, and for their share of all rows.
 constexpr double kMaxLongValueCount = 8'000'000;
 constexpr double kMaxLongRowShare = 0.1;
@@ -29,12 +31,8 @@ constexpr double kMaxLongRowShare = 0.1;
 constexpr size_t kStandInsPerNeededRow = 4;
 constexpr size_t kBatchSize = 96;
 
-// The ranks among the sampled rows between which the probability of being a result falls to 0. A
-// wide ramp covers a range of k, and smooths the demand for the sake of unseen queries.
-constexpr size_t kResultRampStart = 5;
-constexpr size_t kResultRampEnd = 192;
 // A partition with no sampled row up to this rank is unlikely to hold a result.
-constexpr size_t kSearchDepth = 320;
+constexpr size_t kSearchDepth = 224;
 // The results by which a query measures how many lists it needs.
 constexpr size_t kMeasuredResultCount = 96;
 // Below this squared distance for each component, in quantization steps, scores are mostly noise.
@@ -42,6 +40,11 @@ constexpr float kMinSquaredSteps = 2;
 
 uint64_t HashVector(std::span<const float> vector) {
   return HashBytes({reinterpret_cast<const char*>(vector.data()), vector.size_bytes()});
+}
+
+float GetQueryWeight(const OwnedQueries& queries, size_t index) {
+  if (index < queries.logged_count) return kLoggedQueryWeight;
+  return index < queries.logged_count + queries.synthetic_count ? kSyntheticQueryWeight : 1;
 }
 
 // The concatenated samples of several partitions.
@@ -154,19 +157,35 @@ pb::RowSubset SelectLongRows(uint32_t partition, const pb::QuantizedRows& sample
   return subset;
 }
 
+double GetSynthesisRatio(const ClusteringOptions& options, uint64_t row_count,
+                         double logged_query_count) {
+  if (logged_query_count < 1) return 0;
+  const double stand_in_count = static_cast<double>(row_count) / options.sample_stride;
+  return std::max(0.0, stand_in_count / logged_query_count - 1);
+}
+
 void QueryCollector::Add(std::span<const float> query, bool is_logged) {
   QueriesByHash& queries = is_logged ? logged_queries_ : stand_in_queries_;
   queries.try_emplace(HashVector(query), query.begin(), query.end());
   if (queries.size() * dimension_ > kMaxOwnedValueCount) queries.erase(std::prev(queries.end()));
 }
 
-OwnedQueries QueryCollector::Finish(const PartitionTree& tree) const {
-  Matrix vectors(0, dimension_);
-  for (const auto& [hash, query] : logged_queries_) vectors.AppendRow(query);
-  for (const auto& [hash, query] : stand_in_queries_) vectors.AppendRow(query);
-  OwnedQueries result{MakeRoutingQueries(metric_, vectors), logged_queries_.size()};
-  result.searched_partitions = ListPartitions(RankPartitions(
-      tree.VoteForPartitions(result.vectors, kVotesPerQuery), kMaxSearchedPartitionCount));
+OwnedQueries QueryCollector::Finish(const PartitionTree& tree, double synthesis_ratio) const {
+  const auto make_routing_queries = [&](const QueriesByHash& queries) {
+    Matrix vectors(0, dimension_);
+    for (const auto& [hash, query] : queries) vectors.AppendRow(query);
+    return MakeRoutingQueries(metric_, vectors);
+  };
+  const Matrix stand_ins = make_routing_queries(stand_in_queries_);
+  OwnedQueries result{make_routing_queries(logged_queries_), logged_queries_.size()};
+  result.synthetic_count =
+      std::min<size_t>(synthesis_ratio * result.logged_count, kMaxOwnedValueCount / dimension_);
+  result.vectors.AppendRows(
+      SynthesizeQueries(metric_, result.vectors, stand_ins, result.synthetic_count));
+  result.vectors.AppendRows(stand_ins);
+  result.searched_partitions = ListPartitions(
+      RankPartitions(tree.VoteForPartitions(result.vectors, kMaxSearchedPartitionCount),
+                     kMaxSearchedPartitionCount));
   return result;
 }
 
@@ -202,7 +221,7 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
   size_t query_count = 0;
   const auto add_query = [&](size_t, std::span<const Match> matches) {
     const size_t query = query_count++;
-    const float weight = query < queries.logged_count ? kLoggedQueryWeight : 1;
+    const float weight = GetQueryWeight(queries, query);
     search.query_weight += weight;
     search.queries.mutable_result_ramps()->add_starts(matches[start_rank].score);
     search.queries.mutable_result_ramps()->add_ends(matches[end_rank].score);
@@ -222,7 +241,8 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
   const ByteScanner scanner(rows.vectors);
   const std::vector<uint32_t> indices = MakeIndexRange(probes.size());
   while (query_count < indices.size() &&
-         query_count <= queries.logged_count + kStandInsPerNeededRow * subsets.CountOwnResults()) {
+         query_count <= queries.logged_count + queries.synthetic_count +
+                            kStandInsPerNeededRow * subsets.CountOwnResults()) {
     const auto rest = std::span(indices).subspan(query_count);
     scanner.FindBest(probes, rest.first(std::min(kBatchSize, rest.size())), kSearchDepth,
                      add_query);

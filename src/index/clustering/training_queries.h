@@ -34,9 +34,16 @@ float FindLongRowNorm(const ClusteringOptions& options, MatrixView sample, uint6
 pb::RowSubset SelectLongRows(uint32_t partition, const pb::QuantizedRows& sample,
                              float long_row_norm);
 
+// Returns the number of synthetic queries for each logged one that makes them together as many as
+// the stand-ins. The rows that a log needs are then hot, however short it is.
+double GetSynthesisRatio(const ClusteringOptions& options, uint64_t row_count,
+                         double logged_query_count);
+
 struct OwnedQueries {
-  Matrix vectors;  // Routing queries: the logged ones, and then the stand-ins in random order.
+  // Routing queries: the logged ones, the synthetic ones, and then the stand-ins in random order.
+  Matrix vectors;
   size_t logged_count = 0;
+  size_t synthetic_count = 0;
   // The partitions whose samples they search.
   std::vector<uint32_t> searched_partitions;
 };
@@ -50,7 +57,8 @@ class QueryCollector {
   // `query` is canonical.
   void Add(std::span<const float> query, bool is_logged);
 
-  OwnedQueries Finish(const PartitionTree& tree) const;
+  // `synthesis_ratio` is from GetSynthesisRatio.
+  OwnedQueries Finish(const PartitionTree& tree, double synthesis_ratio) const;
 
  private:
   using QueriesByHash = std::map<uint64_t, std::vector<float>>;

@@ -198,6 +198,10 @@ void MoveHotListCell(Metric metric, float max_centroid_norm, std::span<const flo
   cells.biases[list] += score - compute_score();
 }
 
+float GetHotListScoreGradient(Metric metric, float max_centroid_norm) {
+  return metric == kInnerProduct ? GetHotListNorm(max_centroid_norm) : 2;
+}
+
 Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, ListRows entries) {
   if (metric != kInnerProduct) return MakeDistanceCells(vectors, primaries, entries);
   Cells cells = MakeMeanCells(vectors, primaries);
@@ -232,6 +236,22 @@ void AppendParentCell(PairFunction function, const Cells& children, Cells& paren
                           ? kParentVarianceWeight * variance
                           : child_bias - kMaxChildZScore * std::sqrt(centroid_variance / dimension);
   parents.Append(centroid, static_cast<float>(std::sqrt(variance)), static_cast<float>(bias));
+}
+
+void AppendTrainedParentCell(PairFunction function, const Cells& children,
+                             const Cells& untrained_children, Cells& parents) {
+  AppendParentCell(function, children, parents);
+  if (function != PairFunction::kSquaredDistance) return;
+  // That bias ignores those of the children, which compensate for their moves. The parent's score
+  // must change as the mean of theirs does.
+  Cells untrained(children.centroids.dimension());
+  AppendParentCell(function, untrained_children, untrained);
+  const double radius = parents.radii.back();
+  double bias = untrained.biases[0] + (radius - untrained.radii[0]) * (radius + untrained.radii[0]);
+  for (size_t child = 0; child < children.size(); ++child) {
+    bias += (children.biases[child] - untrained_children.biases[child]) / children.size();
+  }
+  parents.biases.back() = static_cast<float>(bias);
 }
 
 }  // namespace flashvec

@@ -38,11 +38,18 @@ Cells MakeHotListCells(Metric metric, float max_centroid_norm, MatrixView vector
 void MoveHotListCell(Metric metric, float max_centroid_norm, std::span<const float> offset,
                      std::span<const float> query, size_t list, Cells& cells);
 
+// The change of a hot list's score for a unit of that offset and a unit of distance from `query`.
+float GetHotListScoreGradient(Metric metric, float max_centroid_norm);
+
 // A cold list holds little but its primaries, and its score predicts their best one. A query reads
 // it if no hot list is near.
 Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, ListRows entries);
 
 // Appends to `parents` a cell whose score predicts the best score of the non-empty `children`.
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents);
+
+// The same for `children` that MoveHotListCell has moved from `untrained_children`.
+void AppendTrainedParentCell(PairFunction function, const Cells& children,
+                             const Cells& untrained_children, Cells& parents);
 
 }  // namespace flashvec

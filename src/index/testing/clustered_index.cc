@@ -61,9 +61,11 @@ class ListTrainer {
       samples[i] = SampleRows(options_, GatherRows(vectors_, partitions_[i].rows));
       long_rows.push_back(SelectLongRows(i, samples[i], long_row_norm));
     }
+    const double synthesis_ratio =
+        GetSynthesisRatio(options_, vectors_.row_count(), logged_queries.row_count());
     RunStep("search", [&](uint32_t i, Partition& partition) {
-      partition.search =
-          SearchSamples(options_.metric, i, collectors[i].Finish(tree_), samples, long_rows);
+      partition.search = SearchSamples(
+          options_.metric, i, collectors[i].Finish(tree_, synthesis_ratio), samples, long_rows);
       SendQueries(i, partition.search.queries, kDemandQueryStride);
     });
   }

@@ -118,7 +118,12 @@ TEST_F(ShardLoaderTest, PutsNeighboringStripeUnitsOnDifferentDrives) {
       EXPECT_NE(shard->FindList(list_id)->drive, next->drive);
     }
   }
-  const uint32_t other_partition = GetVersion().data->manifest().shards(1).partitions(0);
+  const pb::VersionManifest& manifest = GetVersion().data->manifest();
+  uint32_t other_partition = 0;
+  while (std::ranges::count(manifest.shards(0).partitions(), other_partition) > 0) {
+    ++other_partition;
+  }
+  ASSERT_LT(other_partition, manifest.partitions_size());
   EXPECT_EQ(shard->FindList({other_partition, 0}), std::nullopt);
   EXPECT_EQ(shard->FindGroupBlock({other_partition, 0}), nullptr);
 }

@@ -38,10 +38,10 @@ v1::SearchRequest MakeRequest(size_t row, uint32_t k, uint32_t timeout_us = kLon
   return request;
 }
 
-v1::SearchRequest MakeRequestWithHome(uint32_t home) {
+v1::SearchRequest MakeRequestWithHome(uint32_t home, uint32_t k = 1000) {
   const VersionData& data = *GetVersion().data;
   for (size_t row = 0;; ++row) {
-    v1::SearchRequest request = MakeRequest(row, 1000);
+    v1::SearchRequest request = MakeRequest(row, k);
     const QueryLocation location =
         data.shard_map().LocateQuery(data.router(), request.query(), request.k());
     if (location.homes == ShardList{home}) return request;
@@ -156,14 +156,17 @@ TEST_F(QueryPathTest, ReturnsEveryEligibleRowIfKIsLarger) {
 }
 
 TEST_F(QueryPathTest, ScansFurtherWhenTheNearestIdsAreDenied) {
-  const std::vector<uint64_t> nearest_ids = SearchLocally(MakeRequest(0, 2000)).ids;
+  const v1::SearchRequest request = MakeRequestWithHome(0, /*k=*/100);
+  v1::SearchRequest large_request = request;
+  large_request.set_k(2000);
+  const std::vector<uint64_t> nearest_ids = SearchLocally(large_request).ids;
   denylist_ = std::make_shared<Denylist>(nullptr, nearest_ids);
   StartNodes();
-  ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(MakeRequest(0, 100)));
+  ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(request));
   EXPECT_EQ(std::set(response.ids().begin(), response.ids().end()).size(), 100);
   for (const uint64_t id : response.ids()) EXPECT_FALSE(denylist_->Contains(id)) << id;
   EXPECT_GT(nodes_[0]->GetEventCount("repeated_scans"), 0);
-  ExpectReferenceAnswer(MakeRequest(0, 100), /*node=*/1);
+  ExpectReferenceAnswer(request, /*node=*/1);
 }
 
 TEST_F(QueryPathTest, NamesTheInvalidField) {
@@ -239,7 +242,7 @@ TEST_F(QueryPathTest, RefusesAtOnceOnlyIfBothReplicasHaveBeenSilentForTheTimeout
 TEST_F(QueryPathTest, LeavesScansToOtherReplicasWhileADriveIsStalled) {
   StartNodes();
   nodes_[0]->drives().SetExtraLatency(/*drive=*/0, std::chrono::minutes(10));
-  ExpectReferenceAnswer(MakeRequest(0, 3000));
+  ExpectReferenceAnswer(MakeRequestWithHome(0, /*k=*/3000));
   ASSERT_TRUE(WaitUntil([&] { return (nodes_[0]->GetLoadWord() & kStalledDrivesFlag) != 0; }));
   // More queries than the hedge budget covers.
   for (size_t row = 0; row < 100; ++row) {
@@ -376,13 +379,14 @@ TEST_F(QueryPathTest, CoordinatesAQueryItselfIfTheReplicasOfItsHomeAreBehind) {
 
 TEST_F(QueryPathTest, RefusesAnOverloadAndThenRecovers) {
   StartNodes();
+  const v1::SearchRequest request = MakeRequestWithHome(0, /*k=*/10);
   // The event loop receives all of them before it completes any.
   nodes_[0]->Pause();
   std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> searches(1500);
-  for (auto& search : searches) search = nodes_[0]->StartSearch(MakeRequest(0, 10));
+  for (auto& search : searches) search = nodes_[0]->StartSearch(request);
   nodes_[0]->Resume();
 
-  const LocalAnswer expected = SearchLocally(MakeRequest(0, 10));
+  const LocalAnswer expected = SearchLocally(request);
   size_t refused_count = 0;
   for (auto& search : searches) {
     if (const auto response = search.get(); response.ok()) {
@@ -394,7 +398,7 @@ TEST_F(QueryPathTest, RefusesAnOverloadAndThenRecovers) {
   }
   EXPECT_GT(refused_count, 0);
   EXPECT_LT(refused_count, searches.size());
-  ExpectReferenceAnswer(MakeRequest(0, 10));
+  ExpectReferenceAnswer(request);
 }
 
 TEST_F(QueryPathTest, AdmitsABurstAfterQueriesWhoseTimeoutIsTooShort) {
