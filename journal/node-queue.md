@@ -103,7 +103,7 @@ core's speed. On a disk, the median was 3% below that of 0.4.0.
 
 ## 96 threads
 
-`node_queue_benchmark` passes empty queries through a queue in which 1,600 wait, as they would for 16 ms on a server. An arrival counts
-the queries ahead of it under the mutex, in linear time. A prototype counts those behind it. With 96 threads on 20 shared cores, three alternating
+`node_queue_benchmark` passes empty queries through a queue in which 1,600 wait, as they would for 16 ms on a server. An arrival counted
+the queries ahead of it under the mutex, in linear time. It now counts those behind it. With 96 threads on 20 shared cores, three alternating
 runs went from 254,000 to 287,000 queries/s to 437,000 to 518,000. A server's share of the target is 38,500. No machine with several NUMA nodes
 was available. A thread's buffers and heap are on its own node, but routing data is wherever its loader ran.

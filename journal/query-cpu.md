@@ -46,13 +46,13 @@ The ids of 2,000 answers were identical before and after the fourth to the seven
 | Sort only the returned results | Sorting | 61 | 49, with huge pages |
 | Prefetch group blocks and all lines of their counts | Lookup and list ranking | 31 | 14, with huge pages |
 | No atomic reference count for each read | Delivery | 9.4 | 3.4, with huge pages |
-| Offer only hot lists to the default list cache (a prototype) | Offer | 11.5 | 0.3 |
+| Offer only hot lists to the default list cache | Offer | 11.5 | 0.3 |
 
 An earlier test of mimalloc probably tested nothing: the packaged library does not export `malloc`, so preloading it has no
 effect. glibc's heaps get huge pages only if they grow in large steps (`M_TOP_PAD`).
 
-Serving threads can fault on huge pages. Such a fault took 0.06 ms, but 4.8 ms where the host had not yet
-backed the VM's memory. A prototype that populates 8 MiB at their start, and uses small pages beyond it, had the same CPU time (1.00).
+The first version let serving threads fault on huge pages. Such a fault took 0.06 ms, but 4.8 ms where the host had not yet
+backed the VM's memory. They now populate 8 MiB at their start and use small pages beyond it, with the same CPU time (1.00).
 
 ## What failed
 

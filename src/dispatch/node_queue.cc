@@ -51,9 +51,11 @@ NodeQueue::Decision NodeQueue::AddQuery(const std::shared_ptr<QueuedQuery>& quer
 
   std::unique_lock lock(mutex_);
   const size_t waiting_count = level.queries.size();
-  const auto earlier_count =
-      level.queries.lower_bound({query->deadline + AdmissionQueue::kMaxRunningWork, 0}) -
-      level.queries.begin();
+  // The distance between iterators takes linear time, and few queries have a later deadline.
+  const auto later_count =
+      level.queries.end() -
+      level.queries.lower_bound({query->deadline + AdmissionQueue::kMaxRunningWork, 0});
+  const int64_t earlier_count = std::ssize(level.queries) - later_count;
   if (earlier_count == 0 && (is_interactive || GetLevel(Priority::kInteractive).queries.empty())) {
     decision.thread_index = is_receiver_free && receiver_work == Duration::zero()
                                 ? receiver_index

@@ -50,9 +50,11 @@ class ListCache::FrequencySketch {
 
   // Returns the new count.
   uint32_t Increment(const CacheKey& key, TimePoint now) {
-    const uint32_t count = std::min(GetCount(key, now) + 1, kCountMask);
     const uint32_t period = GetPeriod(now);
-    for (const size_t index : GetIndices(key)) {
+    const auto [first, second] = GetIndices(key);
+    const uint32_t count =
+        std::min({ReadCounter(first, period), ReadCounter(second, period), kCountMask - 1}) + 1;
+    for (const size_t index : {first, second}) {
       if (ReadCounter(index, period) < count) {
         counters_[index].store(period << kCountBits | count, std::memory_order_relaxed);
       }
@@ -127,8 +129,9 @@ ListCache::Segment& ListCache::GetSegment(const CacheKey& key) const {
 
 void ListCache::PrefetchCounters(const CacheKey& key) const { sketch_->PrefetchCounters(key); }
 
-ListCache::Block ListCache::Lookup(const CacheKey& key, TimePoint now) {
-  sketch_->Increment(key, now);
+ListCache::Block ListCache::Lookup(const CacheKey& key, TimePoint now, bool* is_hot) {
+  const uint32_t count = sketch_->Increment(key, now);
+  if (is_hot != nullptr) *is_hot = count >= options_.hot_access_count;
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);
   const auto found = segment.entries.find(key);

@@ -56,8 +56,8 @@ class ListCache {
   void PrefetchCounters(const CacheKey& key) const;
 
   // Counts an access to `key` and returns its block, or null. The counts are a sketch, which
-  // rarely overestimates.
-  Block Lookup(const CacheKey& key, TimePoint now);
+  // rarely overestimates. Sets `is_hot`, without which the caller need not call Offer.
+  Block Lookup(const CacheKey& key, TimePoint now, bool* is_hot = nullptr);
 
   // Counts no access.
   bool Contains(const CacheKey& key) const;

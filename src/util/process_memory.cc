@@ -4,11 +4,36 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <bit>
 #include <fstream>
 #include <mutex>
 #include <vector>
 
 namespace flashvec {
+namespace {
+
+// The size and alignment of the heaps of glibc's arenas, other than the main thread's.
+constexpr int kHeapBytes = 64 << 20;
+constexpr size_t kHugePageBytes = size_t{2} << 20;
+// MADV_POPULATE_WRITE and MADV_COLLAPSE, which older headers lack.
+constexpr int kPopulateAdvice = 23;
+constexpr int kCollapseAdvice = 25;
+
+char* FindThreadHeap() {
+  static std::once_flag is_configured;
+  std::call_once(is_configured, [] {
+    // A heap otherwise grows a page at a time, so that no fault finds a huge page's range mapped.
+    mallopt(M_TOP_PAD, kHeapBytes);
+    // That setting disables the threshold's automatic increase to this value.
+    mallopt(M_MMAP_THRESHOLD, kHeapBytes / 2);
+  });
+  // Too large for the thread's cache of freed blocks, which may belong to other heaps.
+  std::vector<char> block(4096);
+  const auto address = reinterpret_cast<uintptr_t>(block.data());
+  return std::bit_cast<char*>(address - address % kHeapBytes);
+}
+
+}  // namespace
 
 uint64_t GetResidentBytes() {
   uint64_t virtual_pages = 0;
@@ -23,23 +48,18 @@ uint64_t GetHeapAllocatedBytes() {
 }
 
 void UseHugePagesForThreadHeap() {
-  // The size and alignment of the heaps of glibc's arenas, other than the main thread's.
-  constexpr int kHeapBytes = 64 << 20;
-  constexpr size_t kHugePageBytes = size_t{2} << 20;
-  constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, which older headers lack.
-  static std::once_flag is_configured;
-  std::call_once(is_configured, [] {
-    // A heap otherwise grows a page at a time, so that no fault finds a huge page's range mapped.
-    mallopt(M_TOP_PAD, kHeapBytes);
-    // That setting disables the threshold's automatic increase to this value.
-    mallopt(M_MMAP_THRESHOLD, kHeapBytes / 2);
-  });
-  // Too large for the thread's cache of freed blocks, which may belong to other heaps.
-  std::vector<char> block(4096);
-  char* heap = block.data() - reinterpret_cast<uintptr_t>(block.data()) % kHeapBytes;
+  char* heap = FindThreadHeap();
   madvise(heap, kHeapBytes, MADV_HUGEPAGE);
   // The heap's header already has a small page.
   madvise(heap, kHugePageBytes, kCollapseAdvice);
+}
+
+void PopulateThreadHeap() {
+  constexpr size_t kPopulatedBytes = 4 * kHugePageBytes;
+  char* heap = FindThreadHeap();
+  for (const int advice : {MADV_HUGEPAGE, kPopulateAdvice, kCollapseAdvice}) {
+    madvise(heap, kPopulatedBytes, advice);
+  }
 }
 
 }  // namespace flashvec

@@ -17,4 +17,8 @@ uint64_t GetHeapAllocatedBytes();
 // evicted from the TLB; see journal/query-cpu.md.
 void UseHugePagesForThreadHeap();
 
+// The same for a thread with deadlines, where a huge page's fault would be a stall of up to 5 ms.
+// Applies only to the first 8 MiB of the heap, and makes them resident at once.
+void PopulateThreadHeap();
+
 }  // namespace flashvec

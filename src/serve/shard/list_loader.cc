@@ -19,6 +19,13 @@ constexpr size_t kProgressReportBytes = size_t{64} << 10;
 // Delays the replies behind it by 4 ms at 1 Gbit/s.
 constexpr size_t kFetchChunkBytes = size_t{512} << 10;
 
+struct ListRead {
+  ListId id;
+  // Among the requested lists.
+  uint32_t index = 0;
+  bool is_hot = false;
+};
+
 CacheKey MakeCacheKey(const VersionData& version, ListId id) {
   return {.space = version.list_set_id(), .block = id.Pack()};
 }
@@ -43,18 +50,20 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
   const TimePoint start_time = context_.loop.GetTime();
   ReadResult result;
   std::vector<std::pair<size_t, ListCache::Block>> cached_lists;
-  std::vector<size_t> read_indices;
+  std::vector<ListRead> reads;
   std::vector<DriveLocation> locations;
-  read_indices.reserve(ids.size());
+  reads.reserve(ids.size());
   locations.reserve(ids.size());
   if (cache_ != nullptr) {
     for (const ListId id : ids) cache_->PrefetchCounters(MakeCacheKey(version, id));
   }
   for (size_t i = 0; i < ids.size(); ++i) {
-    if (auto list = cache_ ? cache_->Lookup(MakeCacheKey(version, ids[i]), start_time) : nullptr) {
+    bool is_hot = false;
+    if (auto list =
+            cache_ ? cache_->Lookup(MakeCacheKey(version, ids[i]), start_time, &is_hot) : nullptr) {
       cached_lists.emplace_back(i, std::move(list));
     } else if (const auto location = scope.FindLocalBlock(&LocalShard::FindList, ids[i])) {
-      read_indices.push_back(i);
+      reads.push_back({ids[i], static_cast<uint32_t>(i), is_hot});
       locations.push_back(*location);
     } else {
       result.missing_ids.push_back(ids[i]);
@@ -70,15 +79,15 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
   };
   const auto on_read = [&](size_t read, const absl::StatusOr<std::string_view>& data,
                            std::string_view next_data) {
-    const ListId id = ids[read_indices[read]];
+    const auto [id, index, is_hot] = reads[read];
     if (!data.ok() || !VerifyList(version.codec(), version.list_set_id(), id, *data).ok()) {
       context_.counters.RecordEvent(Event::kDamagedList);
       context_.options.report_damaged_list(version, id);
       result.missing_ids.push_back(id);
       return;
     }
-    deliver_list(read_indices[read], *data, next_data);
-    if (cache_ != nullptr) cache_->Offer(MakeCacheKey(version, id), *data, start_time);
+    deliver_list(index, *data, next_data);
+    if (is_hot) cache_->Offer(MakeCacheKey(version, id), *data, start_time);
   };
   Signal batch_finished(context_.loop);
   absl::Status status;

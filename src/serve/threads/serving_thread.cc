@@ -19,7 +19,7 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
   const auto group = std::make_shared<SearchScheduler::Group>(count);
   const auto start_thread = [&](size_t index) -> absl::Status {
     BindToNumaNode(index, count);
-    UseHugePagesForThreadHeap();
+    PopulateThreadHeap();
     auto io = std::make_unique<asio::io_context>(/*concurrency_hint=*/1);
     ASSIGN_OR_RETURN(auto drive_reader,
                      DriveReader::Create(*io, *options.drives, options.drive_reader));
@@ -27,7 +27,7 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
         new ServingThread(options, std::move(io), std::move(drive_reader), group, index));
     threads[index]->thread_ = std::jthread([&thread = *threads[index]] {
       pthread_setname_np(pthread_self(), "serving");
-      UseHugePagesForThreadHeap();
+      PopulateThreadHeap();
       thread.search_scheduler_.RunEventLoop();
     });
     return absl::OkStatus();
