@@ -23,8 +23,9 @@ v1::Filter CreateFilterMessage(std::span<const FilterCondition> conditions) {
         output.set_timestamp_value(time->time_since_epoch().count());
       }
     }
-    for (const auto& operand : condition.filters)
+    for (const auto& operand : condition.filters) {
       *message.add_filters() = CreateFilterMessage(operand);
+    }
   }
   return filter;
 }

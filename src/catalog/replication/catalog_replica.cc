@@ -270,8 +270,9 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation,
 pb::SyncMessage CatalogReplica::CreateRequest(const std::string& node_id, uint64_t incarnation,
                                               LeaseTime now) {
   PeerReport& peer = peers_[node_id];
-  if (peer.incarnation != incarnation)
+  if (peer.incarnation != incarnation) {
     return CreateMessage(incarnation, /*receiver_digest=*/0, now);
+  }
   pb::SyncMessage request = CreateMessage(incarnation, std::exchange(peer.known_digest, 0), now);
   request.set_echoed_time_ns(peer.send_time_ns);
   // Nodes only pull, or each would send every change to all others. Pushing once per report keeps

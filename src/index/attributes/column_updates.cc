@@ -61,8 +61,9 @@ void ColumnUpdateWriter::SetKey(uint64_t id, std::string_view key, uint64_t revi
   if (record.previous_update != 0) {
     const uint16_t previous_bucket = ReadRecord(*records_, record.previous_update).bucket;
     if (previous_bucket <= kNullBucket) --histogram_[previous_bucket];
-    if (previous_bucket == kElementBuckets)
+    if (previous_bucket == kElementBuckets) {
       CountKey(ReadKey(*records_, record.previous_update), -1);
+    }
   } else if (!is_hidden) {
     ++updated_row_count_;
   }

@@ -120,8 +120,9 @@ class QueryPlanTest : public ::testing::Test {
   void SearchWrittenRows(size_t k) {
     WrittenRowTask& task = plan_.written_task();
     for (const Neighbor& row : written_rows_) {
-      if (row.distance <= task.max_distance && task.results.rows.size() < k)
+      if (row.distance <= task.max_distance && task.results.rows.size() < k) {
         task.results.rows.push_back(row);
+      }
     }
   }
 
