@@ -4,10 +4,12 @@
 
 namespace flashvec {
 
-std::stop_source RunningAttempts::Add(uint64_t attempt_id) {
+std::optional<std::stop_source> RunningAttempts::Add(uint64_t attempt_id) {
   const std::lock_guard lock(mutex_);
   DistributeCpuTime();
-  return attempts_[attempt_id].stop_source;
+  const auto [attempt, is_new] = attempts_.try_emplace(attempt_id);
+  if (!is_new) return std::nullopt;
+  return attempt->second.stop_source;
 }
 
 void RunningAttempts::Remove(uint64_t attempt_id) {

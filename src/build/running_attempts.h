@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 
 #include "flashvec/internal/worker_service.pb.h"
@@ -13,8 +14,8 @@ namespace flashvec {
 // includes the threads of the object store client, is divided equally among them. Thread-safe.
 class RunningAttempts {
  public:
-  // Returns the source that Stop triggers.
-  std::stop_source Add(uint64_t attempt_id);
+  // Returns the source that Stop triggers, or nullopt if the attempt is already running.
+  std::optional<std::stop_source> Add(uint64_t attempt_id);
   void Remove(uint64_t attempt_id);
   // Does nothing if the attempt has been removed.
   void Stop(uint64_t attempt_id);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -112,13 +113,15 @@ class PollingWorker final : public Worker {
   }
 
   void RunAttempt(const pb::Assignment& assignment) {
-    std::stop_source attempt_stop = attempts_.Add(assignment.attempt_id());
+    std::optional<std::stop_source> attempt_stop = attempts_.Add(assignment.attempt_id());
+    // The assignment was delivered twice, and another thread reports it.
+    if (!attempt_stop) return;
     const std::stop_callback stop_on_shutdown(shutdown_.get_token(),
-                                              [&] { attempt_stop.request_stop(); });
+                                              [&] { attempt_stop->request_stop(); });
     const TimePoint start_time = Clock::now();
     CountingStore store(*store_);
     absl::StatusOr<pb::TaskResult> result = options_.run_task(
-        assignment.task(), assignment.attempt_prefix(), store, attempt_stop.get_token());
+        assignment.task(), assignment.attempt_prefix(), store, attempt_stop->get_token());
 
     pb::AttemptReport report;
     report.set_attempt_id(assignment.attempt_id());
@@ -129,7 +132,7 @@ class PollingWorker final : public Worker {
                    assignment.attempt_prefix(), ToSeconds(Clock::now() - start_time),
                    report.cpu_seconds(), traffic.read_count, traffic.read_bytes);
       *report.mutable_result() = *std::move(result);
-    } else if (attempt_stop.stop_requested()) {
+    } else if (attempt_stop->stop_requested()) {
       report.set_error_code(static_cast<int>(absl::StatusCode::kCancelled));
     } else {
       spdlog::warn("{} failed: {}", assignment.attempt_prefix(), result.status().ToString());
