@@ -101,7 +101,7 @@ def test_batches_match_single_queries_in_both_clients(cluster):
     [
         ({"index": "missing"}, flashvec.NotFoundError, "missing"),
         ({"query": VECTORS[0, :5]}, flashvec.InvalidArgumentError, "dimension"),
-        ({"query": VECTORS[:2]}, flashvec.InvalidArgumentError, r"shape \(2, 12\)"),
+        ({"query": VECTORS[None, :2]}, flashvec.InvalidArgumentError, r"shape \(1, 2, 12\)"),
         ({"query": [1e300] * 12}, flashvec.InvalidArgumentError, r"query\[0\] is 1e\+300"),
         ({"query": ["a"] * 12}, flashvec.InvalidArgumentError, "dtype"),
         ({"k": 3001}, flashvec.InvalidArgumentError, "3001"),

@@ -145,6 +145,8 @@ def test_arguments_that_are_not_columns_are_refused(arguments):
 def test_encoding_needs_no_python_call_for_each_row(create_attributes):
     columns = {"a": [1, None] * 5000, "b": ["us", None] * 5000, "c": [True, None] * 5000}
     attributes = create_attributes(columns)
+    # The first isinstance check of a type visits every abstract class that has been imported.
+    encode_upsert(range(10_000), np.ones((10_000, 4)), attributes)
     with cProfile.Profile() as profile:
         encode_upsert(range(10_000), np.ones((10_000, 4)), attributes)
     assert pstats.Stats(profile).total_calls < 1000

@@ -78,7 +78,8 @@ def test_documented_steps_replace_a_lost_store(start_cluster, dataset):
     cluster = start_cluster(nodes=2, **OPTIONS)
     index = ServedIndex(cluster, dataset)
     index.build_version()
-    index.admin.deny_ids(index.name, [0])
+    index.admin.deny_ids(index.name, pad_denial(0))
+    denied_ids = pad_denial(1)
     store = cluster.directory / "store"
     store.rename(cluster.directory / "lost-store")
     store.mkdir(exist_ok=True)
@@ -87,9 +88,9 @@ def test_documented_steps_replace_a_lost_store(start_cluster, dataset):
         flashvec.AdminClient(address, failover_timeout=0) as admin,
         pytest.raises(flashvec.UnavailableError, match="create the object") as error,
     ):
-        admin.deny_ids(index.name, [1])
+        admin.deny_ids(index.name, denied_ids)
     (store / "cluster-id").write_text(re.search(r"with the text (\w+)", str(error.value))[1])
-    assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+    assert index.admin.deny_ids(index.name, denied_ids).denied_id_count == 2 * len(denied_ids)
     assert index.check_queries() == 1
     index.build_version(allow_space_change=True)
     version = index.build_version()
