@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+import flashvec
 from harness import search_exactly, write_matrix
 from harness.paging import measure_last_page_recalls
 from harness.recall import assert_promise_holds
@@ -12,6 +13,7 @@ from test_filter_recall import write_input
 ROW_COUNT = 20_000
 DIMENSION = 96
 CENTER_COUNT = 100
+MAX_EXCLUDED_COUNT = 100_000
 
 
 def generate_vectors(count, seed):
@@ -77,6 +79,21 @@ def test_default_build_reads_about_the_bytes_of_a_narrow_one(cluster, summary):
 @pytest.mark.parametrize("excluded_count", [0, 2, 30, 700, 10_000])
 def test_promise_holds_behind_the_nearest_rows(cluster, k, excluded_count):
     assert_promise_holds(measure_recalls(cluster, "items", BASE, k, excluded_count), k)
+
+
+@pytest.mark.usefixtures("summary")
+@pytest.mark.parametrize("near_count", [0, 15_000])
+def test_promise_holds_with_the_most_excluded_ids(cluster, near_count):
+    k, client = 100, cluster.connect()
+    absent_ids = np.arange(ROW_COUNT, ROW_COUNT + MAX_EXCLUDED_COUNT + 1)
+    recalls = []
+    for query, rows in zip(QUERIES, search_exactly(BASE, QUERIES, near_count + k)[0], strict=True):
+        excluded_ids = np.concatenate([rows[:near_count], absent_ids])[:MAX_EXCLUDED_COUNT]
+        result = client.search("items", query, k, exclude_ids=excluded_ids, timeout=60)
+        recalls.append(np.isin(rows[near_count:], result.ids).mean())
+    assert_promise_holds(np.array(recalls), k)
+    with pytest.raises(flashvec.InvalidArgumentError, match="exclude_ids has 100001 ids"):
+        client.search("items", QUERIES[0], k, exclude_ids=absent_ids)
 
 
 @pytest.mark.usefixtures("summary")

@@ -179,7 +179,7 @@ class AdminClient:
 
         `metric`, the recall promise and the columns default to those of the served version. The
         first version of a model tag needs `metric`, and has a `recall_target` of 0.9, a `k_range`
-        of (1, 10_000) and `max_excluded_ids` of 10,000. A change that would give callers other
+        of (1, 10_000) and `max_excluded_ids` of 100,000. A change that would give callers other
         neighbors or errors needs `allow_schema_change`.
         """
         if metric not in _METRICS:

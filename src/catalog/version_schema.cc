@@ -22,7 +22,7 @@ std::string FormatChange(std::string_view property, const absl::AlphaNum& served
 }
 
 uint32_t GetMaxExcludedIds(const v1::VersionSummary& summary) {
-  return summary.has_max_excluded_ids() ? summary.max_excluded_ids() : kMaxExcludeIdCount;
+  return summary.has_max_excluded_ids() ? summary.max_excluded_ids() : kMaxCalibratedExcludeIdCount;
 }
 
 void ListPromiseChanges(const v1::VersionSummary& served, const v1::VersionSummary& candidate,

@@ -12,7 +12,10 @@ inline constexpr double kTailRecallGap = 0.10;
 inline constexpr double kMaxTailShare = 0.01;
 
 // The default and the upper limit of RecallPromise.max_excluded_ids.
-inline constexpr uint32_t kMaxExcludeIdCount = 10'000;
+inline constexpr uint32_t kMaxExcludeIdCount = 100'000;
+// Calibration excludes at most this many ids. A query whose answer lies behind more estimates its
+// own misses. This is also the limit of a promise without `max_excluded_ids`.
+inline constexpr uint32_t kMaxCalibratedExcludeIdCount = 10'000;
 
 // Of one query's recall, if the mean is `target`: its misses are binomial, and its miss rate varies
 // by about a third.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "build/calibration/exclusion_curve.h"
+
 namespace flashvec {
 namespace {
 
@@ -81,7 +83,8 @@ GroundTruthSpec GetGroundTruthSpec(const pb::RecallPromise& promise, size_t quer
   };
   const bool is_gate_query = is_in_round(pb::CALIBRATION_ROUND_GATE);
   const bool has_exclusions = is_gate_query || is_in_round(pb::CALIBRATION_ROUND_EXCLUSIONS);
-  const uint64_t depth = promise.max_k() + (has_exclusions ? promise.max_excluded_ids() : 0) + 1;
+  const uint64_t depth =
+      promise.max_k() + (has_exclusions ? GetMaxExcludedCount(promise, vector_count) : 0) + 1;
   return {.depth = std::min(vector_count, depth), .skips_denied_ids = is_gate_query};
 }
 

@@ -198,7 +198,8 @@ absl::Status MeasureTier(double target, bool is_extended, const ProbeModel& mode
 }  // namespace
 
 uint32_t GetMaxExcludedCount(const pb::RecallPromise& promise, uint64_t vector_count) {
-  return std::min<uint64_t>(promise.max_excluded_ids(), std::max<uint64_t>(vector_count, 1) - 1);
+  return std::min<uint64_t>({promise.max_excluded_ids(), kMaxCalibratedExcludeIdCount,
+                             std::max<uint64_t>(vector_count, 1) - 1});
 }
 
 std::vector<ExclusionCase> ListExclusionCases(const pb::ProbeModel& model,

@@ -41,7 +41,8 @@ struct ExclusionCase {
   size_t GetResultCount() const { return size_t{k} + excluded_count; }
 };
 
-// The limit of `promise`, reduced so that at least one of `vector_count` rows remains.
+// The most ids that calibration excludes for `promise`. At least one of `vector_count` rows
+// remains.
 uint32_t GetMaxExcludedCount(const pb::RecallPromise& promise, uint64_t vector_count);
 
 // The cases to calibrate for the knots of `model`, in ascending order of `tier`, and then of

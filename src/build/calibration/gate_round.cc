@@ -149,7 +149,8 @@ std::vector<SearchOutcome> CollectOutcomes(Samples samples, int curve_index,
 absl::Status CheckDenialStrata(const pb::RecallPromise& promise, uint32_t k, Samples samples,
                                int curve_index, bool can_add_bits) {
   // Within the range of k, the model is calibrated for fewer denied ids, as it is for exclusions.
-  const uint32_t calibrated_count = k < promise.min_k() ? 0 : promise.max_excluded_ids();
+  const uint32_t calibrated_count =
+      k < promise.min_k() ? 0 : std::min(promise.max_excluded_ids(), kMaxCalibratedExcludeIdCount);
   for (uint64_t min_denied_count = std::max(calibrated_count, k / 4) + 1;; min_denied_count *= 2) {
     const auto outcomes = CollectOutcomes(samples, curve_index, min_denied_count);
     if (outcomes.empty()) return absl::OkStatus();

@@ -276,7 +276,7 @@ void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
   AddKRangeOption(command, "--k-range", arguments.k_range,
                   "The values of k that the recall target covers (default 1:10000)");
   AddField(command, "--max-excluded-ids", request, &Request::set_max_excluded_ids,
-           "The most ids that one request may exclude; fewer need fewer bits (default 10000)")
+           "The most ids that one request may exclude; fewer need fewer bits (default 100000)")
       ->check(MakeRangeValidator(0, kMaxExcludeIdCount));
   command
       .add_option_function<std::string>(

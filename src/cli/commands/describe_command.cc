@@ -21,8 +21,8 @@ using Rows = std::vector<std::vector<std::string>>;
 Json DescribeLimits(const v1::VersionSummary& summary) {
   return {{"min_k", summary.min_k()},
           {"max_k", summary.max_k()},
-          {"max_excluded_ids",
-           summary.has_max_excluded_ids() ? summary.max_excluded_ids() : kMaxExcludeIdCount},
+          {"max_excluded_ids", summary.has_max_excluded_ids() ? summary.max_excluded_ids()
+                                                              : kMaxCalibratedExcludeIdCount},
           {"max_filter_conditions", kMaxFilterConditionCount},
           {"max_filter_depth", kMaxFilterDepth},
           {"max_filter_values", kMaxFilterValueCount},

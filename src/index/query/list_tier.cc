@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "index/recall_promise.h"
+
 namespace flashvec {
 namespace {
 
@@ -20,7 +22,8 @@ size_t GetCalibratedRemovedCount(const RoutingData& routing, const QuerySpec& qu
   if (!model.has_tier_limits()) {
     // Below the range of k, a request is valid only if the gate has measured its exclusions.
     const size_t limit = query.k < promise.min_k() ? query.exclude_ids.size() : SIZE_MAX;
-    return std::max<size_t>(1, std::min<size_t>(limit, promise.max_excluded_ids()));
+    return std::max<size_t>(
+        1, std::min<size_t>({limit, promise.max_excluded_ids(), kMaxCalibratedExcludeIdCount}));
   }
   if (tier == ListTier::kPrecise) {
     const auto& points = model.knots(0).precise_points();

@@ -81,7 +81,7 @@ absl::Status ValidateSearchRequest(const pb::VersionManifest& manifest,
         promise.max_k()));
   }
   const uint32_t max_excluded_ids =
-      promise.has_max_excluded_ids() ? promise.max_excluded_ids() : kMaxExcludeIdCount;
+      promise.has_max_excluded_ids() ? promise.max_excluded_ids() : kMaxCalibratedExcludeIdCount;
   if (std::cmp_greater(request.exclude_ids_size(), max_excluded_ids)) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "exclude_ids has %d ids; the limit is %d, the --max-excluded-ids of index \"%s\"",
