@@ -4,7 +4,7 @@
 //   offset  0  u32  payload bytes
 //           4  u8   FrameType
 //           5  u8   absl::StatusCode of a reply
-//           6  u16  method of a request
+//           6  u16  method of a request; in a reply, 0 or kNotRetryableFlag
 //           8  u64  call id
 //          16  u32  load word of the server; see load_word.h
 //
@@ -46,6 +46,8 @@ enum class FrameType : uint8_t {
 
 inline constexpr std::string_view kProtocolName = "flashvec/1 ";
 inline constexpr size_t kFrameHeaderBytes = 20;
+// The error of a reply is a result of MarkNotRetryable.
+inline constexpr MethodNumber kNotRetryableFlag = 1;
 
 struct ConnectionLimits {
   // Of one payload, in either direction. Sending a larger one fails that call with

@@ -14,6 +14,7 @@
 #include "rpc/address.h"
 #include "rpc/native/connection.h"
 #include "rpc/native/tcp_connector.h"
+#include "rpc/retryable.h"
 #include "rpc/tls_material.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -236,7 +237,8 @@ void RpcChannel::Session::HandleBytesReceived() {
 
 void RpcChannel::Session::HandleFrame(const Frame& frame) {
   const FrameHeader& header = frame.header;
-  const absl::Status status(header.status_code, frame.payload);
+  absl::Status status(header.status_code, frame.payload);
+  if ((header.method & kNotRetryableFlag) != 0) status = MarkNotRetryable(std::move(status));
   load_ = header.load;
   if (header.type == FrameType::kReply) {
     FinishCall(header.call_id,

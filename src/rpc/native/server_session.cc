@@ -6,6 +6,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
+#include "rpc/retryable.h"
 #include "rpc/tls_material.h"
 #include "util/status_macros.h"
 
@@ -283,6 +284,7 @@ void ServerSession::SendError(FrameType type, CallId id, const absl::Status& err
   }
   FrameHeader header = CreateHeader(type, id);
   header.status_code = error.code();
+  if (IsMarkedNotRetryable(error)) header.method = kNotRetryableFlag;
   SendFrame(header, error.message().substr(0, kMaxErrorMessageBytes));
 }
 

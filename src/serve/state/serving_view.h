@@ -110,6 +110,7 @@ struct ServingView {
   // Increases with every view.
   uint64_t generation = 0;
   bool has_catalog = false;
+  uint64_t cluster_id = 0;
   // This process has at some time held all of its shards of the current versions. Later assignments
   // do not clear it: a change of controller.replicas would make all nodes unready at once.
   bool has_loaded_initial_shards = false;

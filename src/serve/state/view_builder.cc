@@ -5,6 +5,7 @@
 #include <string>
 
 #include "catalog/records.h"
+#include "catalog/replication/catalog_version.h"
 
 namespace flashvec {
 namespace {
@@ -29,6 +30,7 @@ bool IsEarlierRecord(const pb::NodeRecord& record, const pb::NodeRecord& other) 
 struct ViewBuilder {
   ServingView Build(const ServingView& previous) {
     ServingView view{.generation = previous.generation + 1, .has_catalog = true};
+    view.cluster_id = GetClusterId(catalog);
     view.members = BuildMembers(previous.members);
     view.has_loaded_initial_shards = previous.has_loaded_initial_shards || HasLoadedServedShards();
     for (const auto& [name, index] : catalog.indexes) {
