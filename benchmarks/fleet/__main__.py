@@ -40,6 +40,7 @@ def add_host_arguments(parser: argparse.ArgumentParser) -> None:
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("benchmarks.fleet", description=__doc__)
     add_host_arguments(parser)
+    parser.add_argument("--index", default="items", help="one for each size that is served at once")
     parser.add_argument("--dataset", choices=("preset", "tower"), default="preset")
     parser.add_argument("--norm-sigma", type=float, default=0, help="of the items of tower")
     steps = parser.add_subparsers(required=True, metavar="STEP")
@@ -58,8 +59,6 @@ def create_parser() -> argparse.ArgumentParser:
     start.add_argument("--drive-directory", type=Path)
 
     add_step("upload-model", dataset.upload_model).add_argument("model", type=Path)
-    query_log = add_step("generate-query-log", dataset.generate_query_log)
-    query_log.add_argument("--count", type=parse_count, default=2_000_000)
     generate = add_step("generate", dataset.generate_input)
     merge = add_step("merge-neighbors", dataset.merge_ground_truth)
 
@@ -76,6 +75,9 @@ def create_parser() -> argparse.ArgumentParser:
     load_step.add_argument("--control", action="store_true", help="the nodes do not search")
     load_step.add_argument("--lead-time-s", type=float, default=8, help="to load routing tables")
     load_step.add_argument("arguments", nargs="*", help="for `flashvec bench`, after --")
+    write = add_step("write", load.send_writes)
+    write.add_argument("--rate", type=float, required=True, help="in rows per second")
+    write.add_argument("--duration-s", type=float, required=True)
     report = add_step("report", load.print_report)
     check = add_step("check-answers", answers.check_answers)
     check.add_argument("--duration-s", type=float, required=True)
@@ -84,7 +86,7 @@ def create_parser() -> argparse.ArgumentParser:
     stop = add_step("stop", roles.stop_processes)
     stop.add_argument("prefix", nargs="?", default="", help="of their names, such as node")
 
-    for step in (generate, merge, build_step, ids, load_step, check, recall):
+    for step in (generate, merge, build_step, ids, load_step, write, check, recall):
         step.add_argument("--vectors", type=parse_count, required=True)
     for step in (load_step, report):
         step.add_argument("--name", required=True, help="unique to the run")
@@ -102,6 +104,7 @@ def main() -> None:
         options.workers,
         options.nodes,
         options.generators,
+        options.index,
         options.dataset,
         options.norm_sigma,
     )

@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
 from . import dataset
-from .host import INDEX_NAME, Host
+from .host import Host
 
 K = 2000
 QUERY_COUNT = 200
@@ -21,7 +21,7 @@ def check_answers(host: Host, options: argparse.Namespace) -> None:
     """On the controller: repeat queries, and compare all answers of one version."""
     output_path = host.directory / "answers.jsonl"
     command = host.create_command(
-        "search", INDEX_NAME, "--queries", dataset.generate_unseen_queries(host),
+        "search", host.index, "--queries", dataset.generate_unseen_queries(host),
         "--limit", QUERY_COUNT, "-k", K, "--output", output_path,
     )  # fmt: skip
     exact_ids = dataset.read_neighbor_ids(dataset.download_ground_truth(host, options.vectors))
@@ -51,7 +51,7 @@ def check_answers(host: Host, options: argparse.Namespace) -> None:
 def measure_recall(host: Host, vector_count: int, k: int) -> dict[str, float]:
     output_path = host.directory / f"answers-{k}.jsonl"
     host.run_flashvec(
-        "search", INDEX_NAME, "--queries", dataset.generate_unseen_queries(host), "-k", k,
+        "search", host.index, "--queries", dataset.generate_unseen_queries(host), "-k", k,
         "--limit", dataset.SCORED_QUERY_COUNT, "--timeout-ms", 2000, "--output", output_path,
     )  # fmt: skip
     exact_ids = dataset.read_neighbor_ids(dataset.download_ground_truth(host, vector_count))

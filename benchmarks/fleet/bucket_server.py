@@ -1,4 +1,4 @@
-"""The S3 operations that nginx lacks: listing, bulk deletion, and ending a multipart upload.
+"""The S3 operations that nginx lacks: listing, bulk deletion, conditional and multipart uploads.
 
 Usage: bucket_server.py ADDRESS PORT HOST...
 
@@ -9,6 +9,7 @@ import json
 import os
 import shutil
 import sys
+import tempfile
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -97,6 +98,17 @@ def join_parts(upload_directory: Path, path: Path) -> None:
     first_part.replace(path)
 
 
+def create_file_if_absent(path: Path, contents: bytes) -> bool:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=ROOT_DIRECTORY, buffering=0) as file:
+        file.write(contents)
+        try:
+            os.link(file.name, path)
+        except FileExistsError:
+            return False
+    return True
+
+
 class BucketServer(ThreadingHTTPServer):
     request_queue_size = 1024
 
@@ -127,17 +139,28 @@ class RequestHandler(BaseHTTPRequestHandler):
         if "list-type" in query:
             prefix = query.get("prefix", "")
             listings = call_hosts(hosts, port, "list_files", f"{name}/{prefix}")
-            files = [file for listing in listings for file in listing]
+            start_name = f"{name}/{query.get('start-after', '')}"
+            files = [file for listing in listings for file in listing if file[0] > start_name]
             return format_listing(files, prefix, query.get("delimiter", ""))
         return ""
 
-    def handle_request(self) -> None:
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        response = self.create_response(body).encode()
-        self.send_response_only(200)
+    def read_body(self) -> bytes:
+        return self.rfile.read(int(self.headers.get("Content-Length", 0)))
+
+    def write_response(self, status_code: int, text: str) -> None:
+        response = text.encode()
+        self.send_response_only(status_code)
         self.send_header("Content-Length", str(len(response)))
         self.end_headers()
         self.wfile.write(response)
+
+    def handle_request(self) -> None:
+        self.write_response(200, self.create_response(self.read_body()))
+
+    def do_PUT(self) -> None:
+        """nginx forwards only uploads with If-None-Match."""
+        is_created = create_file_if_absent(get_path(unquote(self.path)), self.read_body())
+        self.write_response(200 if is_created else 412, "")
 
     do_GET = do_HEAD = do_POST = do_DELETE = handle_request  # noqa: N815
 

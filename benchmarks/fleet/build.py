@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from . import dataset, store
-from .host import INDEX_NAME, Host
+from .host import Host
 
 SAMPLE_INTERVAL_S = 2
 ID_BATCH_SIZE = 1 << 24
@@ -17,9 +17,10 @@ ID_BATCH_SIZE = 1 << 24
 def run_build(host: Host, options: argparse.Namespace) -> None:
     """On the controller: build a version, and print the build's record with its usage."""
     arguments = [
-        "build", INDEX_NAME, "--metric=ip", "--k-range=1000:3000", "--max-excluded-ids=1000",
+        "build", host.index, "--metric=ip", "--k-range=1000:3000", "--max-excluded-ids=1000",
         f"--input=s3://{store.BUCKET}/{dataset.get_input_prefix(options.vectors)}",
-        f"--queries=s3://{store.BUCKET}/{dataset.QUERY_LOG_KEY}", *options.arguments,
+        f"--queries=s3://{store.BUCKET}/{dataset.get_query_log_prefix(options.vectors)}",
+        *options.arguments,
     ]  # fmt: skip
     samples = [store.measure_usage(host)]
     with ThreadPoolExecutor() as executor:
@@ -42,7 +43,7 @@ def run_build(host: Host, options: argparse.Namespace) -> None:
 def check_ids(host: Host, options: argparse.Namespace) -> None:
     """On the controller: compare the served version's primary ids with the input's row indices."""
     path = host.directory / "ids.u64bin"
-    host.run_flashvec("export-ids", INDEX_NAME, "--threads", 32, "--output", path)
+    host.run_flashvec("export-ids", host.index, "--threads", 32, "--output", path)
     ids = np.memmap(path, np.int64, mode="r", offset=8)
     path.unlink()
     is_present = np.zeros(options.vectors, bool)

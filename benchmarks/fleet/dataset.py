@@ -23,7 +23,9 @@ UNSEEN_QUERY_COUNT = 100_000
 # The share of them below a recall limit has a standard error of 0.16% at 1%.
 SCORED_QUERY_COUNT = 4000
 NEIGHBOR_COUNT = 3000
-QUERY_LOG_KEY = "query-log.fbin"
+ROWS_PER_LOGGED_QUERY = 50
+MIN_LOGGED_QUERY_COUNT = 131_072
+LOG_PART_ROW_COUNT = 65_536
 MODEL_KEY = "tower.npz"
 
 # [query, neighbor]. The high half orders the neighbors by distance, and the low half is the id.
@@ -33,6 +35,10 @@ MISSING_KEY = np.int64(np.float32(np.inf).view(np.int32)) << 32
 
 def get_input_prefix(vector_count: int) -> str:
     return f"input-{vector_count}"
+
+
+def get_query_log_prefix(vector_count: int) -> str:
+    return f"query-log-{vector_count}"
 
 
 def get_ground_truth_key(vector_count: int) -> str:
@@ -129,8 +135,21 @@ def process_parts(host: Host, vector_count: int, first_rows: range) -> NeighborK
     return neighbors
 
 
+def count_logged_queries(vector_count: int) -> int:
+    return max(MIN_LOGGED_QUERY_COUNT, vector_count // ROWS_PER_LOGGED_QUERY)
+
+
+def upload_log_part(host: Host, vector_count: int, first_row: int) -> None:
+    """The load generators send none of the logged queries."""
+    path = host.directory / f"log-{first_row // LOG_PART_ROW_COUNT:05}.fbin"
+    row_count = min(LOG_PART_ROW_COUNT, count_logged_queries(vector_count) - first_row)
+    contents = generate_rows(host, path, "queries", UNSEEN_QUERY_COUNT + first_row, row_count)
+    path.unlink()
+    store.write_object(host, f"{get_query_log_prefix(vector_count)}/{path.name}", contents)
+
+
 def generate_input(host: Host, options: argparse.Namespace) -> None:
-    """On the workers: upload a share of the input, and its exact neighbors by inner product."""
+    """On the workers: upload a share of the input, its exact neighbors and the query log."""
     host_index = host.workers.index(host.name)
     first_rows = range(0, options.vectors, PART_ROW_COUNT)[host_index :: len(host.workers)]
     generate_unseen_queries(host)
@@ -141,15 +160,15 @@ def generate_input(host: Host, options: argparse.Namespace) -> None:
             (first_rows[index::process_count] for index in range(process_count)),
         )
         neighbors = functools.reduce(merge_neighbors, results)
+        log_rows = range(0, count_logged_queries(options.vectors), LOG_PART_ROW_COUNT)
+        upload_part = functools.partial(upload_log_part, host, options.vectors)
+        # The first hosts have the most parts of the input.
+        list(
+            executor.map(
+                upload_part, log_rows[len(host.workers) - 1 - host_index :: len(host.workers)]
+            )
+        )
     store.write_object(host, f"neighbors-{options.vectors}/{host_index}", neighbors.tobytes())
-
-
-def generate_query_log(host: Host, options: argparse.Namespace) -> None:
-    """On the controller: upload logged queries, none of which the load generators send."""
-    path = host.directory / QUERY_LOG_KEY
-    contents = generate_rows(host, path, "queries", UNSEEN_QUERY_COUNT, options.count)
-    path.unlink()
-    store.write_object(host, QUERY_LOG_KEY, contents)
 
 
 def merge_ground_truth(host: Host, options: argparse.Namespace) -> None:

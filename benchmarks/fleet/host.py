@@ -9,8 +9,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-INDEX_NAME = "items"
-
 
 def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 120) -> None:
     deadline = time.monotonic() + timeout_s
@@ -48,6 +46,7 @@ class Host:
     workers: list[str]
     nodes: list[str]
     generators: list[str]
+    index: str = "items"
     dataset: str = "preset"
     # See TowerOptions.
     norm_sigma: float = 0

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from . import dataset, store
-from .host import INDEX_NAME, Host
+from .host import Host
 
 TIMEOUT_MS = 20
 WARMUP_S = 2
@@ -34,13 +34,26 @@ def send_load(host: Host, options: argparse.Namespace) -> None:
     run_path = host.directory / "latest.run"
     start_time = agree_on_start_time(host, options.name, options.lead_time_s)
     host.run_flashvec(
-        "bench", INDEX_NAME, "--queries", query_path, "--groundtruth", ground_truth_path,
+        "bench", host.index, "--queries", query_path, "--groundtruth", ground_truth_path,
         "--rate", options.rate / len(host.generators), "--duration-s", options.duration_s,
         "--warmup-s", WARMUP_S, "--start-time", start_time, "--seed", start_time, "--threads", 1,
         "--generator-index", host.generators.index(host.name), "--save-run", run_path,
         *(["--control"] if options.control else []), *options.arguments,
     )  # fmt: skip
     store.write_object(host, f"runs/{options.name}/{host.name}.run", run_path.read_bytes())
+
+
+def send_writes(host: Host, options: argparse.Namespace) -> None:
+    """On the controller: upsert new rows at a rate, and print their latency."""
+    path = host.directory / "upserts.fbin"
+    row_count = math.ceil(options.rate * options.duration_s)
+    dataset.generate_rows(host, path, "items", options.vectors, row_count)
+    report = host.run_flashvec(
+        "bench", host.index, "--queries", dataset.generate_unseen_queries(host), "--rate", 10,
+        "--recall-queries", 0, "--duration-s", options.duration_s, "--upserts", path,
+        "--write-rate", options.rate, "--first-upsert-id", options.vectors, "--threads", 1,
+    )  # fmt: skip
+    print(report, end="")
 
 
 def summarize_request_log(path: Path) -> dict[str, Any]:

@@ -26,6 +26,7 @@
 #include "build/task/task_objects.h"
 #include "build/testing/synthetic_tasks.h"
 #include "catalog/denylist.h"
+#include "catalog/records.h"
 #include "control/testing/simulated_workers.h"
 #include "dataset/testing/dataset_files.h"
 #include "serve/frontend/routing_service.h"
@@ -278,20 +279,21 @@ absl::Status StartNode(ObjectStore& store, const pb::ObjectRef& manifest_ref) {
   const pb::VersionManifest& manifest = version->manifest();
   uint32_t replica_count = 0;
   double node_bytes = 0;
-  for (const pb::ShardManifest& shard : manifest.shards()) {
+  for (const pb::ShardRecord& shard : CreateShardRecords(manifest)) {
     const uint32_t count = std::max(kReplicaCount, shard.min_replica_count());
     replica_count += count;
-    node_bytes += static_cast<double>(count * shard.estimated_list_count()) *
-                  manifest.codec().list_bytes() / kNodeCount;
+    node_bytes += static_cast<double>(count * shard.list_bytes()) / kNodeCount;
   }
   std::deque<ShardReplica> replicas;
   for (uint32_t shard = 0; shard < replica_count / kNodeCount; ++shard) {
     replicas.emplace_back(*version, shard, PartitionExtents());
   }
   node_meter.PrintUsage("a node's manifest, router and shard state");
-  absl::PrintF("manifest: %d MB; router: %d MB; load: %.2f TB for each node in %.2f h\n",
+  absl::PrintF("manifest: %d MB; router: %d MB; drives: %.0f bytes per vector\n",
                manifest_ref.size() / 1'000'000, manifest.router().size() / 1'000'000,
-               node_bytes / 1e12, node_bytes / (1e6 * absl::GetFlag(FLAGS_node_mb_per_s)) / 3600);
+               node_bytes * kNodeCount / static_cast<double>(manifest.vector_count()));
+  absl::PrintF("load: %.2f TB for each node in %.2f h\n", node_bytes / 1e12,
+               node_bytes / (1e6 * absl::GetFlag(FLAGS_node_mb_per_s)) / 3600);
 
   ServingView view{.has_catalog = true};
   view.indexes[manifest.index()] = {.denylist = std::make_shared<const Denylist>(),
@@ -318,6 +320,8 @@ absl::Status RunBenchmark(const std::filesystem::path& directory) {
   spec.set_metric(kInnerProduct);
   spec.set_copies(absl::GetFlag(FLAGS_copies));
   spec.set_omit_precise_lists(spec.copies() > 0);
+  spec.set_shard_count(kNodeCount);
+  spec.set_node_count(kNodeCount);
   spec.mutable_promise()->set_min_k(1000);
   spec.mutable_promise()->set_max_k(3000);
   spec.mutable_promise()->set_max_excluded_ids(1000);
@@ -338,8 +342,6 @@ absl::Status RunBenchmark(const std::filesystem::path& directory) {
   spec.set_object_prefix("builds/items/1-0123456789abcdef");
   spec.set_inputs(0, (directory / "input").string());
   spec.clear_partition_vector_count();
-  spec.set_shard_count(kNodeCount);
-  spec.set_node_count(kNodeCount);
   spec.set_max_extra_thread_count(7);
   WriteEmptyInput(spec.inputs(0), static_cast<uint64_t>(absl::GetFlag(FLAGS_vectors)), dimension);
   SyntheticBuild build(spec, tasks, *store, directory / "store");

@@ -31,12 +31,6 @@ absl::StatusOr<BlobSpan> GetStoredRowSegments(BuildHistory& history) {
   return blobs->Find(pb::BLOB_STORED_ROWS);
 }
 
-// A small index still has a bucket for each of several shards and workers.
-uint32_t CountBuckets(const pb::BuildLayout& layout) {
-  const uint64_t byte_count = layout.vector_count() * GetLoadedRowBytes(layout.dimension());
-  return DivideRoundingUp(byte_count, std::clamp(byte_count / 64, 2 * kMebibyte, 128 * kMebibyte));
-}
-
 // Adds tasks of `kind` that read the blobs of `blob_kind` from the stage `producer_kind`.
 absl::Status AddBucketTasks(BuildHistory& history, pb::TaskKind kind, pb::StageKind producer_kind,
                             pb::BlobKind blob_kind, StageBuilder& stage) {
@@ -45,7 +39,7 @@ absl::Status AddBucketTasks(BuildHistory& history, pb::TaskKind kind, pb::StageK
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
   ASSIGN_OR_RETURN(const StageOutput* producer, history.GetOutput(producer_kind));
-  const uint32_t bucket_count = CountBuckets(history.layout());
+  const uint32_t bucket_count = CountIdIndexBuckets(history.layout());
   stage.SetCostBlobs({});
   stage.AddKeyedTasks(kind, bucket_count, [&](pb::TaskInput& task) {
     task.set_list_set_id(pack->summaries[0].list_set_id());
@@ -78,11 +72,17 @@ void AddRecordToDigest(uint32_t bucket, std::string_view record, pb::MultisetDig
 
 }  // namespace
 
+// A small index still has a bucket for each of several shards and workers.
+uint32_t CountIdIndexBuckets(const pb::BuildLayout& layout) {
+  const uint64_t byte_count = layout.vector_count() * GetLoadedRowBytes(layout.dimension());
+  return DivideRoundingUp(byte_count, std::clamp(byte_count / 64, 2 * kMebibyte, 128 * kMebibyte));
+}
+
 absl::Status AddRouteIdRowsTasks(BuildHistory& history, StageBuilder& stage) {
   ASSIGN_OR_RETURN(const BlobSpan segments, GetStoredRowSegments(history));
   if (segments.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
-  const uint64_t bucket_count = CountBuckets(history.layout());
+  const uint64_t bucket_count = CountIdIndexBuckets(history.layout());
   const uint64_t part_count = std::min<uint64_t>(bucket_count, segments.size());
   stage.SetCostBlobs({});
   stage.AddKeyedTasks(pb::TASK_ROUTE_ID_ROWS, part_count, [&](pb::TaskInput& task) {

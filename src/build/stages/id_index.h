@@ -10,6 +10,8 @@
 
 namespace flashvec {
 
+uint32_t CountIdIndexBuckets(const pb::BuildLayout& layout);
+
 absl::Status AddRouteIdRowsTasks(BuildHistory& history, StageBuilder& stage);
 absl::Status AddPackIdBucketsTasks(BuildHistory& history, StageBuilder& stage);
 absl::Status AddVerifyIdBucketsTasks(BuildHistory& history, StageBuilder& stage);

@@ -10,7 +10,9 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
+#include "build/calibration/calibration_rounds.h"
 #include "build/run_task.h"
+#include "build/stages/id_index.h"
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
 #include "build/task/task_context.h"
@@ -19,7 +21,7 @@
 #include "index/routing/router.h"
 #include "storage/objects/counting_store.h"
 #include "util/clock.h"
-#include "util/random.h"
+#include "util/hash.h"
 #include "util/status_macros.h"
 #include "util/testing/gaussian_matrix.h"
 
@@ -77,6 +79,10 @@ class SyntheticTasks::Attempt {
           absl::StrCat("the profile has no ", pb::TaskKind_Name(input_.kind())));
     }
     if (input_.has_snapshot()) return ProcessInputRows();
+    if (input_.kind() == pb::TASK_ROUTE_ID_ROWS || input_.kind() == pb::TASK_PACK_ID_BUCKETS ||
+        input_.kind() == pb::TASK_VERIFY_ID_BUCKETS) {
+      return ProcessIdBuckets();
+    }
     if (std::cmp_equal(profile_->key_count, tasks_.profile_.manifest.partitions().size())) {
       return ProcessPartitions();
     }
@@ -115,6 +121,7 @@ class SyntheticTasks::Attempt {
     if (kind == pb::BLOB_NEIGHBORS) {
       return DivideRoundingUp(layout_.query_count(), layout_.queries_per_task());
     }
+    if (kind == pb::BLOB_ID_ROWS) return CountIdIndexBuckets(layout_);
     return kind == pb::BLOB_TREE_SAMPLE ? layout_.coarse_cluster_count()
                                         : layout_.partition_count();
   }
@@ -207,8 +214,9 @@ class SyntheticTasks::Attempt {
   }
 
   void CountRows(uint64_t row_count) {
-    context_.summary().mutable_id_digest()->set_count(row_count);
-    context_.summary().mutable_row_digest()->set_count(row_count);
+    const pb::TaskSummary& profiled = profile_->summaries.begin()->second;
+    if (profiled.has_id_digest()) context_.summary().mutable_id_digest()->set_count(row_count);
+    if (profiled.has_row_digest()) context_.summary().mutable_row_digest()->set_count(row_count);
     SetCost(GetProfileShare(row_count));
     result_.transferred_bytes +=
         static_cast<double>(SumBlobBytes(context_.blobs().Find(pb::BLOB_TREE)));
@@ -244,10 +252,45 @@ class SyntheticTasks::Attempt {
     return absl::OkStatus();
   }
 
+  // The rows of `count` consecutive ones of `part_count` equal parts of the input.
+  uint64_t CountPartRows(uint32_t first_part, uint32_t count, uint32_t part_count) const {
+    return GetFirstItem(layout_.vector_count(), first_part + count, part_count) -
+           GetFirstItem(layout_.vector_count(), first_part, part_count);
+  }
+
   uint64_t CountPartitionRows(uint32_t first_partition, uint32_t count) const {
-    return GetFirstItem(layout_.vector_count(), first_partition + count,
-                        layout_.partition_count()) -
-           GetFirstItem(layout_.vector_count(), first_partition, layout_.partition_count());
+    return CountPartRows(first_partition, count, layout_.partition_count());
+  }
+
+  uint32_t CountLists(uint64_t row_count, uint64_t profile_bytes) const {
+    return std::lround(GetProfileShare(row_count) * static_cast<double>(profile_bytes) /
+                       tasks_.profile_.manifest.codec().list_bytes());
+  }
+
+  uint32_t CountPartitionLists(uint32_t partition) const {
+    return CountLists(CountPartitionRows(partition, 1), profile_->written_bytes.at(pb::BLOB_LISTS));
+  }
+
+  absl::Status ProcessIdBuckets() {
+    const uint32_t bucket_count = layout_.id_bucket_count();
+    const uint64_t row_count = CountPartRows(input_.first_key(), input_.key_count(), bucket_count);
+    CountRows(row_count);
+    if (input_.kind() == pb::TASK_ROUTE_ID_ROWS) {
+      ScatterBytes(pb::BLOB_ID_ROWS, 0, UINT32_MAX,
+                   GetProfileShare(row_count) *
+                       static_cast<double>(profile_->written_bytes.at(pb::BLOB_ID_ROWS)));
+      return absl::OkStatus();
+    }
+    return context_.ForEachKey([&](uint32_t bucket) {
+      context_.summary().add_home_page_counts(1);
+      if (input_.kind() == pb::TASK_PACK_ID_BUCKETS) {
+        const double page_count = CountLists(CountPartRows(bucket, 1, bucket_count),
+                                             profile_->written_bytes.at(pb::BLOB_ID_PAGES));
+        ListBlob(pb::BLOB_ID_PAGES, bucket, 0,
+                 page_count * tasks_.profile_.manifest.codec().list_bytes(), /*is_segment=*/false);
+      }
+      return absl::OkStatus();
+    });
   }
 
   absl::Status ProcessPartitions() {
@@ -291,7 +334,7 @@ class SyntheticTasks::Attempt {
       const pb::Codec& codec = tasks_.profile_.manifest.codec();
       pb::PartitionSummary& summary = *context_.summary().add_partitions();
       summary.set_partition(partition);
-      summary.set_list_count(std::lround(bytes / codec.list_bytes()));
+      summary.set_list_count(CountPartitionLists(partition));
       summary.set_primary_count(CountPartitionRows(partition, 1));
       summary.set_entry_count(uint64_t{summary.list_count()} * codec.list_capacity());
       bytes = static_cast<double>(summary.list_count()) * codec.list_bytes();
@@ -303,12 +346,16 @@ class SyntheticTasks::Attempt {
     }
   }
 
+  uint32_t CountGroups(uint32_t partition) const {
+    return std::lround(tasks_.groups_per_vector_ *
+                       static_cast<double>(CountPartitionRows(partition, 1)));
+  }
+
   absl::Status WriteRouterSections() {
     std::string sections;
     RETURN_IF_ERROR(context_.ForEachKey([&](uint32_t partition) {
       const uint64_t row_count = CountPartitionRows(partition, 1);
-      const uint64_t group_count =
-          std::lround(tasks_.groups_per_vector_ * static_cast<double>(row_count));
+      const uint32_t group_count = CountGroups(partition);
       const std::vector<float> centroid = GetPartitionCentroid(partition);
       Cells groups(centroid.size());
       for (uint64_t group = 0; group < group_count; ++group) {
@@ -326,13 +373,30 @@ class SyntheticTasks::Attempt {
   absl::Status WritePartitionGraph() {
     pb::PartitionGraph graph;
     RETURN_IF_ERROR(context_.ForEachKey([&](uint32_t partition) {
-      Random random(partition);
       pb::PartitionSummary& vertex = *graph.add_partitions();
-      vertex.set_list_count(300 + random.NextBelow(100));
-      vertex.mutable_group_sizes()->Resize(static_cast<int>(vertex.list_count() / 50), 50);
+      vertex.set_list_count(CountPartitionLists(partition));
+      const uint32_t group_count = CountGroups(partition);
+      for (uint32_t group = 0; group < group_count; ++group) {
+        vertex.add_group_sizes((vertex.list_count() + group) / group_count);
+      }
       return absl::OkStatus();
     }));
     return context_.WriteMessage(pb::BLOB_PARTITION_GRAPH, input_.first_key(), graph);
+  }
+
+  // Gives a serialized state of the profile's calibration the counts of this build.
+  std::string ResizeCalibrationState(const std::string& bytes) const {
+    pb::CalibrationState state;
+    CHECK(state.ParseFromString(bytes));
+    state.set_vector_count(layout_.vector_count());
+    state.set_total_query_count(layout_.query_count());
+    if (state.round() != pb::CALIBRATION_ROUND_DONE) {
+      const QueryRange queries = GetRoundQueries(state.report().promise(), state.round(),
+                                                 layout_.query_count(), layout_.vector_count());
+      state.set_first_query(queries.begin);
+      state.set_query_count(queries.size());
+    }
+    return state.SerializeAsString();
   }
 
   absl::Status RepeatProfiledOutput() {
@@ -341,7 +405,8 @@ class SyntheticTasks::Attempt {
     pb::TaskSummary summary =
         std::prev(profile_->summaries.upper_bound(input_.first_key()))->second;
     for (const pb::Blob& blob : summary.blobs()) {
-      ASSIGN_OR_RETURN(const std::string bytes, tasks_.profile_.reader.Read(blob));
+      ASSIGN_OR_RETURN(std::string bytes, tasks_.profile_.reader.Read(blob));
+      if (blob.kind() == pb::BLOB_CALIBRATION_STATE) bytes = ResizeCalibrationState(bytes);
       RETURN_IF_ERROR(context_.WriteBlob(blob.kind(), input_.first_key(), bytes));
     }
     summary.clear_id();
