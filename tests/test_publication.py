@@ -181,11 +181,12 @@ def test_version_with_a_corrupt_object_is_refused(index):
     assert index.get_version_states() == {1: "SERVING", 2: "STORED"}
 
 
-def test_too_little_drive_space_is_refused_and_serving_continues(cluster, start_cluster, tmp_path):
+def test_too_little_drive_space_is_refused_and_serving_continues(start_cluster, tmp_path):
     dataset = generate_dataset(tmp_path, 25_000, dimension=16)
-    index = ServedIndex(cluster, dataset, "size_probe")
+    # These drives have no space for the id index, like those below.
+    index = ServedIndex(start_cluster(drives_per_node=1, drive_size_mb=16), dataset, "size_probe")
     # With precise lists, a version would shrink to fit the small drives below.
-    index.build_version(shard_overlap=1, omit_precise_lists=True)
+    index.build_version(omit_precise_lists=True)
     list_bytes = sum(shard.list_bytes for shard in index.get_served_shards())
     # Each of the two nodes has room for two versions, but not for three.
     drive_size_mb = int(2.9 * list_bytes) >> 20
