@@ -22,6 +22,7 @@ from flashvec._errors import (
     UnavailableError,
 )
 from flashvec._messages import SearchOptions, SearchResult
+from flashvec._rows import GetOptions, Rows
 from flashvec._writes import WriteOptions
 
 __all__ = [
@@ -33,10 +34,12 @@ __all__ = [
     "DeadlineExceededError",
     "FailedPreconditionError",
     "FlashvecError",
+    "GetOptions",
     "InvalidArgumentError",
     "NotFoundError",
     "PermissionDeniedError",
     "ResourceExhaustedError",
+    "Rows",
     "SearchOptions",
     "SearchResult",
     "UnauthenticatedError",

@@ -25,6 +25,7 @@ from flashvec._messages import (
     encode_search,
 )
 from flashvec._native import CompletionQueue, Outcome, Request
+from flashvec._rows import GetOptions, Rows, encode_get
 from flashvec._writes import (
     DEFAULT_WRITE_TIMEOUT_SECONDS,
     EncodedWrite,
@@ -39,11 +40,17 @@ class AsyncClient(BaseClient):
     """Client for one event loop. `async with` connects in advance."""
 
     async def search(
-        self, index: str, query: npt.ArrayLike, k: int, **options: Unpack[SearchOptions]
+        self,
+        index: str,
+        query: npt.ArrayLike | None = None,
+        k: int = 0,
+        *,
+        query_id: int | None = None,
+        **options: Unpack[SearchOptions],
     ) -> SearchResult:
         """See Client.search."""
         start_time = time.monotonic()
-        request = encode_search(index, query, k, options, start_time)
+        request = encode_search(index, query, k, options, start_time, query_id)
         result: SearchResult = await self._run_request(request)
         check_deadline(options, start_time)
         return result
@@ -74,6 +81,11 @@ class AsyncClient(BaseClient):
             for task in tasks:
                 task.cancel()
         return [results[row] for row in range(len(results))]
+
+    async def get(self, index: str, ids: Ids, **options: Unpack[GetOptions]) -> Rows:
+        """See Client.get."""
+        rows: Rows = await self._run_request(encode_get(index, ids, **options))
+        return rows
 
     async def upsert(
         self,

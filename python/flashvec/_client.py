@@ -26,6 +26,7 @@ from flashvec._messages import (
     encode_search,
 )
 from flashvec._native import CompletionQueue, Outcome, Request
+from flashvec._rows import GetOptions, Rows, encode_get
 from flashvec._writes import (
     DEFAULT_WRITE_TIMEOUT_SECONDS,
     EncodedWrite,
@@ -43,15 +44,22 @@ class Client(BaseClient):
     """
 
     def search(
-        self, index: str, query: npt.ArrayLike, k: int, **options: Unpack[SearchOptions]
+        self,
+        index: str,
+        query: npt.ArrayLike | None = None,
+        k: int = 0,
+        *,
+        query_id: int | None = None,
+        **options: Unpack[SearchOptions],
     ) -> SearchResult:
         """Returns the `k` nearest ids, or raises a FlashvecError; there are no partial answers.
 
         `query` has shape (dimension,) and any real dtype. With shape (vector_count, dimension), the
         distance of a row is its smallest to up to 32 vectors. SearchOptions describes `options`.
+        `query_id` replaces `query` by the vector of that row, which the answer omits.
         """
         start_time = time.monotonic()
-        request = encode_search(index, query, k, options, start_time)
+        request = encode_search(index, query, k, options, start_time, query_id)
         result: SearchResult = self._run_requests([request], concurrency=1)[0]
         check_deadline(options, start_time)
         return result
@@ -74,6 +82,11 @@ class Client(BaseClient):
         vectors = convert_queries(queries, axis_count=2)
         encode_request = create_request_encoder(index, k, **options)
         return self._run_requests(map(encode_request, vectors), concurrency)
+
+    def get(self, index: str, ids: Ids, **options: Unpack[GetOptions]) -> Rows:
+        """Returns the vector and the attributes of each of up to 10,000 ids, in their order."""
+        rows: Rows = self._run_requests([encode_get(index, ids, **options)], concurrency=1)[0]
+        return rows
 
     def upsert(
         self,

@@ -238,10 +238,23 @@ def create_request_encoder(
 
 
 def encode_search(
-    index: str, query: npt.ArrayLike, k: int, options: SearchOptions, start_time: float
+    index: str,
+    query: npt.ArrayLike | None,
+    k: int,
+    options: SearchOptions,
+    start_time: float,
+    query_id: int | None = None,
 ) -> bytes:
-    vector = convert_queries(query, axis_count=1)
-    return create_request_encoder(index, k, **options)(vector, start_time)
+    if (query is None) == (query_id is None):
+        raise InvalidArgumentError("expected exactly one of query and query_id")
+    vector = convert_queries([] if query is None else query, axis_count=1)
+    request = create_request_encoder(index, k, **options)(vector, start_time)
+    if query_id is not None:
+        # A parser merges concatenated messages.
+        request += search_pb2.SearchRequest(
+            query_id=int(convert_ids([query_id])[0])
+        ).SerializeToString()
+    return request
 
 
 def convert_response(response: Any) -> SearchResult:

@@ -17,13 +17,14 @@ from flashvec._connection import Credentials
 from flashvec._errors import STATUS_CODES, FlashvecError, InvalidArgumentError, make_error
 from flashvec._messages import SearchResult
 from flashvec._returned_attributes import decode_attributes
+from flashvec._rows import EncodedGet, Rows
 from flashvec._writes import EncodedWrite
 from flashvec.v1 import search_pb2
 
-# A serialized SearchRequest, or a write.
-Request = bytes | EncodedWrite
+# A serialized SearchRequest, a get or a write.
+Request = bytes | EncodedGet | EncodedWrite
 # The result of a write is its revision.
-Outcome = SearchResult | int | FlashvecError
+Outcome = SearchResult | Rows | int | FlashvecError
 
 _LIBRARY_PATH = Path(__file__).parent / "lib" / "libflashvec_client.so"
 _MAX_ERROR_BYTES = 4096
@@ -43,6 +44,9 @@ class _Completion(ctypes.Structure):
         ("revision", c_uint64),
         ("attributes", c_void_p),
         ("attribute_byte_count", c_uint64),
+        ("dimension", c_uint64),
+        ("found", c_void_p),
+        ("vectors", c_void_p),
         ("has_signed_ids", c_bool),
         ("is_below_target", c_bool),
         ("is_write", c_bool),
@@ -61,6 +65,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "FlashvecCreateQueue": (c_void_p, [c_int]),
     "FlashvecDestroyQueue": (None, [c_void_p]),
     "FlashvecStartSearch": (c_bool, [c_void_p, c_char_p, c_size_t, c_void_p, c_uint64]),
+    "FlashvecStartGet": (c_bool, [c_void_p, c_char_p, c_size_t, c_void_p, c_uint64]),
     "FlashvecStartWrite": (
         c_bool,
         [c_void_p, c_int, c_char_p, c_size_t, c_void_p, c_size_t, c_void_p, c_uint64],
@@ -99,6 +104,17 @@ def _convert_completion(completion: _Completion) -> Outcome:
         return make_error(STATUS_CODES[completion.code], message)
     if completion.is_write:
         return int(completion.revision)
+    if completion.dimension > 0:
+        shape = completion.result_count, completion.dimension
+        return Rows(
+            found=_copy_array(completion.found, shape[0], bool),
+            vectors=_copy_array(completion.vectors, shape[0] * shape[1], np.float32).reshape(shape),
+            attributes=_decode_attributes(completion),
+            version=completion.version,
+            epoch=completion.epoch,
+            denylist_revision=completion.denylist_revision,
+            revision=completion.revision,
+        )
     id_type = np.int64 if completion.has_signed_ids else np.uint64
     return SearchResult(
         ids=_copy_array(completion.ids, completion.result_count, id_type),
@@ -183,6 +199,10 @@ class NativeClient:
         if isinstance(request, bytes):
             is_started = self._library.FlashvecStartSearch(
                 self._handle, request, len(request), queue.handle, tag
+            )
+        elif isinstance(request, EncodedGet):
+            is_started = self._library.FlashvecStartGet(
+                self._handle, request.request, len(request.request), queue.handle, tag
             )
         else:
             is_started = self._library.FlashvecStartWrite(

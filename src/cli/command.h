@@ -93,6 +93,7 @@ void AddAdminCommands(CommandLine& command_line);
 void AddVerifyCommands(CommandLine& command_line);
 void AddDescribeCommand(CommandLine& command_line);
 void AddSearchCommand(CommandLine& command_line);
+void AddGetCommand(CommandLine& command_line);
 void AddWriteCommands(CommandLine& command_line);
 void AddGenerateCommand(CommandLine& command_line);
 void AddBenchCommands(CommandLine& command_line);

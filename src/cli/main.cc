@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
   flashvec::AddVerifyCommands(command_line);
   flashvec::AddDescribeCommand(command_line);
   flashvec::AddSearchCommand(command_line);
+  flashvec::AddGetCommand(command_line);
   flashvec::AddWriteCommands(command_line);
   flashvec::AddGenerateCommand(command_line);
   flashvec::AddBenchCommands(command_line);

@@ -5,7 +5,7 @@ flashvec_add_module(client flashvec_dispatch flashvec_index)
 # it needs, which keeps gRPC and most of the server's message descriptors out of it.
 find_package(OpenSSL REQUIRED)
 find_package(hwy CONFIG REQUIRED)
-set(messages v1/metric v1/search v1/write_service internal/client_routing)
+set(messages v1/metric v1/row_service v1/search v1/write_service internal/client_routing)
 list(TRANSFORM messages REPLACE "(.+)" "${PROJECT_BINARY_DIR}/proto/flashvec/\\1.pb.cc")
 set_source_files_properties(${messages} PROPERTIES GENERATED ON)
 get_target_property(client_sources flashvec_client SOURCES)

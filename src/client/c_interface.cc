@@ -21,6 +21,10 @@ struct CompletionQueue {
     // Of a write, only the error and the revision.
     SearchResult result;
     bool is_write = false;
+    // Only of a successful get.
+    std::vector<uint8_t> found;
+    std::vector<float> vectors;
+    uint32_t dimension = 0;
   };
 
   void PushEntry(Entry entry) {
@@ -59,6 +63,10 @@ struct Completion {
   uint64_t revision;
   const char* attributes;
   uint64_t attribute_byte_count;
+  // Not 0 for a get, whose `result_count` is that of `found`.
+  uint64_t dimension;
+  const uint8_t* found;
+  const float* vectors;
   bool has_signed_ids;
   bool is_below_target;
   bool is_write;
@@ -119,6 +127,27 @@ bool FlashvecStartSearch(ClientHandle* handle, const char* request, size_t reque
 }
 
 // Likewise.
+bool FlashvecStartGet(ClientHandle* handle, const char* request, size_t request_size,
+                      const CompletionQueueHandle* queue, uint64_t tag) {
+  const std::lock_guard client_lock(handle->mutex);
+  if (handle->client == nullptr) return false;
+  handle->client->GetSerialized({request, request_size}, [queue = *queue, tag](GetResult rows) {
+    queue->PushEntry({.tag = tag,
+                      .result = {.code = rows.code,
+                                 .error_message = rows.error_message,
+                                 .version = rows.version,
+                                 .epoch = rows.epoch,
+                                 .denylist_revision = rows.denylist_revision,
+                                 .revision = rows.revision,
+                                 .serialized_attributes = std::move(rows.serialized_attributes)},
+                      .found = std::move(rows.found),
+                      .vectors = std::move(rows.vectors),
+                      .dimension = rows.dimension});
+  });
+  return true;
+}
+
+// Likewise.
 bool FlashvecStartWrite(ClientHandle* handle, WriteOperation operation, const char* request,
                         size_t request_size, const float* vectors, size_t component_count,
                         const CompletionQueueHandle* queue, uint64_t tag) {
@@ -142,11 +171,11 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
   CompletionQueue& queue = **handle;
   const std::lock_guard lock(queue.mutex);
   if (queue.entries.empty()) return false;
-  const auto& [tag, result, is_write] = queue.entries.front();
+  const auto& [tag, result, is_write, found, vectors, dimension] = queue.entries.front();
   *completion = {.tag = tag,
                  .code = static_cast<int64_t>(result.code),
                  .error_message = result.error_message.c_str(),
-                 .result_count = result.ids.size(),
+                 .result_count = dimension > 0 ? found.size() : result.ids.size(),
                  .ids = result.ids.data(),
                  .distances = result.distances.data(),
                  .version = result.version,
@@ -155,6 +184,9 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
                  .revision = result.revision,
                  .attributes = result.serialized_attributes.data(),
                  .attribute_byte_count = result.serialized_attributes.size(),
+                 .dimension = dimension,
+                 .found = found.data(),
+                 .vectors = vectors.data(),
                  .has_signed_ids = result.has_signed_ids,
                  .is_below_target = result.is_below_target,
                  .is_write = is_write};

@@ -12,6 +12,7 @@
 
 #include "client/client_thread.h"
 #include "client/error_result.h"
+#include "client/get_messages.h"
 #include "client/request_size.h"
 #include "client/route_directory.h"
 #include "client/search_messages.h"
@@ -84,11 +85,12 @@ struct Client::State {
     return absl::OkStatus();
   }
 
+  ClientThread& ChooseThread() { return *threads[next_thread++ % threads.size()]; }
+
   void StartSearch(v1::SearchRequest request, TimePoint deadline,
                    ClientThread::ResultCallback on_result) {
     Route route = routes->RouteRequest(request);
-    threads[next_thread++ % threads.size()]->Search(std::move(request), std::move(route), deadline,
-                                                    std::move(on_result));
+    ChooseThread().Search(std::move(request), std::move(route), deadline, std::move(on_result));
   }
 
   // A callback may start a call on any thread, so none may exit before all have cancelled theirs.
@@ -162,6 +164,25 @@ void Client::SearchSerialized(std::string_view request,
   }
   const TimePoint deadline = start_time + std::chrono::microseconds(message.timeout_us());
   state_->StartSearch(std::move(message), deadline, std::move(on_result));
+}
+
+GetResult Client::Get(const GetQuery& query) {
+  return WaitForResult<GetResult>([&](auto on_result) { GetAsync(query, std::move(on_result)); });
+}
+
+void Client::GetAsync(const GetQuery& query, std::function<void(GetResult)> on_result) {
+  const TimePoint deadline = GetDeadline(query.timeout);
+  state_->ChooseThread().Get(CreateGetRequest(query), deadline, std::move(on_result));
+}
+
+void Client::GetSerialized(std::string_view request, std::function<void(GetResult)> on_result) {
+  v1::GetRequest message;
+  if (!message.ParseFromString(request)) {
+    return on_result(
+        CreateErrorResult<GetResult>(absl::InvalidArgumentError("request is not a GetRequest")));
+  }
+  const TimePoint deadline = GetDeadline(std::chrono::microseconds(message.timeout_us()));
+  state_->ChooseThread().Get(std::move(message), deadline, std::move(on_result));
 }
 
 WriteResult Client::Upsert(const WriteBatch& batch) {

@@ -146,6 +146,8 @@ struct SearchQuery {
   // The answer has at most `max_per_group` rows with one value of this attribute, except null.
   std::string_view group_by;
   uint32_t max_per_group = 0;
+  // Instead of `vector`: the vector of this row, which the answer omits. kNotFound if it is absent.
+  std::optional<uint64_t> query_id;
 };
 
 // A complete answer or an error, never part of an answer.
@@ -183,6 +185,40 @@ struct SearchResult {
 
   bool ok() const { return code == ErrorCode::kOk; }
   // Returns one array for each of the query's `return_attributes`.
+  std::vector<AttributeArray> DecodeAttributes() const;
+};
+
+// Members without a comment are those of SearchQuery.
+struct GetQuery {
+  std::string_view index;
+  // At most 10,000. They may repeat.
+  std::span<const uint64_t> ids;
+  std::chrono::microseconds timeout = std::chrono::seconds(30);
+  std::string_view model_tag;
+  uint64_t version = 0;
+  uint64_t min_epoch = 0;
+  uint64_t min_revision = 0;
+};
+
+// One row for each id of the query, in their order, or an error. Members without a comment are
+// those of SearchResult.
+struct GetResult {
+  ErrorCode code = ErrorCode::kOk;
+  std::string error_message;
+  // 0 for an absent, deleted or denied id, whose vector is zero and whose attributes are null.
+  std::vector<uint8_t> found;
+  uint32_t dimension = 0;
+  // [found.size(), dimension]: the original vectors, to at least the precision of float16.
+  std::vector<float> vectors;
+  uint64_t version = 0;
+  uint64_t epoch = 0;
+  uint64_t denylist_revision = 0;
+  uint64_t revision = 0;
+  bool has_signed_ids = false;
+  std::string serialized_attributes;
+
+  bool ok() const { return code == ErrorCode::kOk; }
+  // Returns one array for each attribute of the index.
   std::vector<AttributeArray> DecodeAttributes() const;
 };
 
@@ -264,6 +300,12 @@ class Client {
   // For bindings to other languages: like SearchAsync, for a serialized flashvec.v1.SearchRequest,
   // which must have a `timeout_us`. If it is malformed, `on_result` runs at once.
   void SearchSerialized(std::string_view request, std::function<void(SearchResult)> on_result);
+
+  // Read rows by id. They are otherwise like the three methods above. The last takes a
+  // flashvec.v1.GetRequest.
+  GetResult Get(const GetQuery& query);
+  void GetAsync(const GetQuery& query, std::function<void(GetResult)> on_result);
+  void GetSerialized(std::string_view request, std::function<void(GetResult)> on_result);
 
   // Each blocks until the write is durable, an error or the timeout, and repeats the request on
   // other nodes meanwhile. An invalid row refuses the whole batch. Must not be called in a

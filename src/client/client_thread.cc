@@ -31,9 +31,7 @@ TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
   return deadline - std::clamp<Duration>((deadline - now) / 64, Duration::zero(), milliseconds(5));
 }
 
-SearchResult CreateCancelledResult() {
-  return CreateErrorResult(absl::CancelledError("the client was destroyed"));
-}
+absl::Status CreateCancelledError() { return absl::CancelledError("the client was destroyed"); }
 
 }  // namespace
 
@@ -96,21 +94,21 @@ Task<> ClientThread::TrackNodeKey(NodeIndex node) {
   }
 }
 
+absl::Status ClientThread::AdmitRequest(const absl::Status& validity) const {
+  if (is_cancelled_) return CreateCancelledError();
+  if (!validity.ok() || queries_.GetRunningCount() < max_pending_query_count_) return validity;
+  return absl::ResourceExhaustedError("the client has reached its max_pending_query_count");
+}
+
 void ClientThread::Search(v1::SearchRequest request, Route route, TimePoint deadline,
                           ResultCallback on_result) {
   asio::post(context_, [this, request = std::move(request), route = std::move(route), deadline,
                         on_result = std::move(on_result)]() mutable {
-    if (is_cancelled_) {
-      on_result(CreateCancelledResult());
-    } else if (const absl::Status status = ValidateRequestSize(request); !status.ok()) {
-      on_result(CreateErrorResult(status));
-    } else if (queries_.GetRunningCount() >= max_pending_query_count_) {
-      on_result(CreateErrorResult(
-          absl::ResourceExhaustedError("the client has reached its max_pending_query_count")));
-    } else {
-      queries_.AddTask(
-          RunQuery(std::move(request), std::move(route), deadline, std::move(on_result)));
+    if (const absl::Status status = AdmitRequest(ValidateRequestSize(request)); !status.ok()) {
+      return on_result(CreateErrorResult(status));
     }
+    queries_.AddTask(
+        RunQuery(std::move(request), std::move(route), deadline, std::move(on_result)));
   });
 }
 
@@ -120,7 +118,7 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
   for (const NodeIndex node : all_nodes_) {
     if (absl::c_contains(route.replicas, node_keys_[node])) replicas.push_back(node);
   }
-  absl::Cleanup report_cancellation = [&] { on_result(CreateCancelledResult()); };
+  absl::Cleanup report_cancellation = [&] { on_result(CreateErrorResult(CreateCancelledError())); };
   v1::SearchResponse response;
   const CallOptions options{.method = pb::NODE_METHOD_SEARCH,
                             .replicas = replicas,
@@ -137,6 +135,58 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
   }
   result.attempt_count = call.attempt_count;
   on_result(std::move(result));
+}
+
+void ClientThread::Get(v1::GetRequest request, TimePoint deadline,
+                       std::function<void(GetResult)> on_result) {
+  asio::post(context_, [this, request = std::move(request), deadline,
+                        on_result = std::move(on_result)]() mutable {
+    if (const absl::Status status = AdmitRequest(ValidateWriteSize(request.ids_size(), 0));
+        !status.ok()) {
+      return on_result(CreateErrorResult<GetResult>(status));
+    }
+    queries_.AddTask(RunGet(std::move(request), deadline, std::move(on_result)));
+  });
+}
+
+Task<> ClientThread::RunGet(v1::GetRequest request, TimePoint deadline,
+                            std::function<void(GetResult)> on_result) {
+  absl::Cleanup report_cancellation = [&] {
+    on_result(CreateErrorResult<GetResult>(CreateCancelledError()));
+  };
+  const auto [epoch, revision] = routes_.GetEpochAndRevision(request.index());
+  request.set_min_epoch(std::max(request.min_epoch(), epoch));
+  request.set_min_revision(std::max(request.min_revision(), revision));
+  const TimePoint expiry_time = GetExpiryTime(loop_.GetTime(), deadline);
+  absl::StatusOr<v1::GetResponse> response = co_await FetchRows(request, expiry_time);
+  while (absl::IsAborted(response.status())) response = co_await FetchRows(request, expiry_time);
+  std::move(report_cancellation).Cancel();
+  if (!response.ok()) co_return on_result(CreateErrorResult<GetResult>(response.status()));
+  routes_.RecordEpoch(request.index(), response->epoch());
+  routes_.RecordRevision(request.index(), response->revision());
+  on_result(CreateGetResult(*std::move(response)));
+}
+
+Task<absl::StatusOr<v1::GetResponse>> ClientThread::FetchRows(v1::GetRequest request,
+                                                              TimePoint deadline) {
+  const CallOptions options{.method = pb::NODE_METHOD_GET,
+                            .fallback_nodes = all_nodes_,
+                            .deadline = deadline,
+                            .waits_for_failover = true};
+  v1::GetResponse response;
+  do {
+    v1::GetResponse page;
+    CO_RETURN_IF_ERROR((co_await dispatcher_.Call(options, request, page)).status);
+    if (!response.found().empty() && page.version() != response.version()) {
+      co_return absl::AbortedError("the version was replaced");
+    }
+    const int row_count = page.found_size();
+    CO_RETURN_IF_ERROR(AppendPage(request, std::move(page), response));
+    request.mutable_ids()->ExtractSubrange(0, row_count, /*elements=*/nullptr);
+    request.set_revision(response.revision());
+    request.set_min_epoch(response.epoch());
+  } while (!request.ids().empty());
+  co_return response;
 }
 
 SearchResult ClientThread::AcceptAnswer(const v1::SearchRequest& request, const Route& route,

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/backend_failover.h"
+#include "client/get_messages.h"
 #include "client/route_directory.h"
 
 namespace flashvec {
@@ -41,10 +42,17 @@ class ClientThread {
   // Whether the key of every connected node is known.
   bool AreNodesIdentified();
 
+  void Get(v1::GetRequest request, TimePoint deadline, std::function<void(GetResult)> on_result);
+
  private:
   ClientThread(const ClientOptions& options, const std::shared_ptr<const Security>& security,
                RouteDirectory& routes);
 
+  absl::Status AdmitRequest(const absl::Status& validity) const;
+  Task<> RunGet(v1::GetRequest request, TimePoint deadline,
+                std::function<void(GetResult)> on_result);
+  // Joins as many responses as the rows take. Returns ABORTED if their version is replaced.
+  Task<absl::StatusOr<v1::GetResponse>> FetchRows(v1::GetRequest request, TimePoint deadline);
   Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
                   ResultCallback on_result);
   SearchResult AcceptAnswer(const v1::SearchRequest& request, const Route& route,

@@ -9,7 +9,8 @@
 
 namespace flashvec {
 
-// `Result` is SearchResult or WriteResult. A code that ErrorCode lacks becomes kInternal.
+// `Result` is SearchResult, GetResult or WriteResult. A code that ErrorCode lacks becomes
+// kInternal.
 template <typename Result = SearchResult>
 Result CreateErrorResult(const absl::Status& error) {
   using enum ErrorCode;

@@ -80,11 +80,7 @@ Route RouteDirectory::RouteRequest(v1::SearchRequest& request) {
 
 void RouteDirectory::RecordAnswer(const v1::SearchRequest& request, const Route& route,
                                   const v1::SearchResponse& response) {
-  if (response.epoch() > route.recorded_epoch) {
-    const std::lock_guard lock(mutex_);
-    uint64_t& epoch = epochs_[request.index()];
-    epoch = std::max(epoch, response.epoch());
-  }
+  if (response.epoch() > route.recorded_epoch) RecordEpoch(request.index(), response.epoch());
   if (response.revision() > route.recorded_revision) {
     RecordRevision(request.index(), response.revision());
   }
@@ -94,6 +90,18 @@ void RouteDirectory::RecordAnswer(const v1::SearchRequest& request, const Route&
   if (route.region) {
     cache_replicas_.RecordReplicas(*route.region, response.cache_replica_keys(), Clock::now());
   }
+}
+
+std::pair<uint64_t, uint64_t> RouteDirectory::GetEpochAndRevision(const std::string& index) {
+  const std::lock_guard lock(mutex_);
+  return {epochs_.contains(index) ? epochs_.at(index) : 0,
+          revisions_.contains(index) ? revisions_.at(index) : 0};
+}
+
+void RouteDirectory::RecordEpoch(const std::string& index, uint64_t epoch) {
+  const std::lock_guard lock(mutex_);
+  uint64_t& highest_epoch = epochs_[index];
+  highest_epoch = std::max(highest_epoch, epoch);
 }
 
 void RouteDirectory::RecordRevision(const std::string& index, uint64_t revision) {

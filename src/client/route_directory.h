@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "client/client.h"
 #include "dispatch/async/asio_event_loop.h"
@@ -57,8 +58,10 @@ class RouteDirectory {
   Route RouteRequest(v1::SearchRequest& request);
   void RecordAnswer(const v1::SearchRequest& request, const Route& route,
                     const v1::SearchResponse& response);
-  // Later requests for `index` require at least `revision`.
+  // Later requests for `index` require at least these values.
+  void RecordEpoch(const std::string& index, uint64_t epoch);
   void RecordRevision(const std::string& index, uint64_t revision);
+  std::pair<uint64_t, uint64_t> GetEpochAndRevision(const std::string& index);
 
   // Reads the placement at once, and from then on periodically while requests have `selector`.
   void RequestRefresh(VersionSelector selector);

@@ -11,6 +11,7 @@
 #include <absl/strings/str_format.h>
 
 #include "flashvec/v1/node_service.grpc.pb.h"
+#include "flashvec/v1/row_service.grpc.pb.h"
 #include "flashvec/v1/search.grpc.pb.h"
 #include "flashvec/v1/write_service.grpc.pb.h"
 #include "rpc/address.h"
@@ -169,14 +170,16 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     contexts.reserve(threads_.size());
     for (const auto& thread : threads_) contexts.push_back(&thread->io());
 
-    grpc_server_ = GrpcServer::StartInProcess(
-        {&search_service_, &reflected_write_service_, this, &audit_service_, &sync_service_});
+    grpc_server_ = GrpcServer::StartInProcess({&search_service_, &reflected_write_service_,
+                                               &reflected_row_service_, this, &audit_service_,
+                                               &sync_service_});
     grpc_server_->SetServing(false);
 
     // Both addresses accept both protocols.
     RpcService service = CreateNativeService(threads_);
     GrpcSessionOptions grpc_options = {
-        .native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH}},
+        .native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH},
+                           {"/flashvec.v1.RowService/Get", pb::NODE_METHOD_GET}},
         .relay_channels = grpc_server_->CreateRelayChannels()};
     write_service_->AddMethods(contexts, service, grpc_options);
     service.create_http2_session = CreateGrpcSessionFactory(std::move(grpc_options));
@@ -234,6 +237,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   // These receive no calls; they make reflection list the services.
   v1::SearchService::CallbackService search_service_;
   v1::WriteService::CallbackService reflected_write_service_;
+  v1::RowService::CallbackService reflected_row_service_;
   AuditService audit_service_{*security_, sampler_};
   CatalogSyncService sync_service_{*security_, published_state_};
   std::unique_ptr<GrpcServer> grpc_server_;

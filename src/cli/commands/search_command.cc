@@ -22,6 +22,7 @@ namespace {
 
 struct SearchArguments {
   QueryArguments query;
+  std::vector<std::string> query_ids;
   uint32_t k = 0;
   double timeout_ms = 5000;
   size_t concurrency = 8;
@@ -58,6 +59,10 @@ CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, s
 // A result is identified only by the index of its query, so a missing or misplaced file would
 // attribute results to other queries.
 absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arguments) {
+  if (!arguments.query_ids.empty()) return std::vector<InputFile>();
+  if (arguments.query.queries_file.empty()) {
+    return absl::InvalidArgumentError("--queries or --query-id is required");
+  }
   const InputFile pattern = MakeLocalFile(arguments.query.queries_file);
   ASSIGN_OR_RETURN(std::vector<InputFile> files,
                    SelectInputFiles({&pattern, 1},
@@ -92,8 +97,11 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   ASSIGN_OR_RETURN(const std::vector<InputFile> query_files, ListQueryFiles(arguments));
   RETURN_IF_ERROR(CheckOutputIsNotInput(arguments, query_files));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  ASSIGN_OR_RETURN(const VectorBatch batch,
-                   ReadVectorFiles(query_files, options, arguments.query.max_query_count));
+  ASSIGN_OR_RETURN(const auto query_ids, ReadIdArguments(arguments.query_ids, "", ""));
+  VectorBatch batch{Matrix(query_ids.size(), 0)};
+  if (query_ids.empty()) {
+    ASSIGN_OR_RETURN(batch, ReadVectorFiles(query_files, options, arguments.query.max_query_count));
+  }
   const Matrix& queries = batch.vectors;
   ASSIGN_OR_RETURN(const auto exclude_ids,
                    ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
@@ -121,6 +129,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
     while (pending_results.size() < arguments.concurrency &&
            query_index + pending_results.size() < queries.row_count()) {
       query.vector = queries.row(query_index + pending_results.size());
+      if (!query_ids.empty()) query.query_id = query_ids[query_index + pending_results.size()];
       pending_results.push_back(StartSearch(*transport, query));
     }
     const TimedResult row = pending_results.front().get();
@@ -140,6 +149,13 @@ void AddSearchCommand(CommandLine& command_line) {
   auto [command, arguments] = command_line.AddCommand(
       "search", "Write one result or error per query; exits with 1 if any query failed", RunSearch);
   AddQueryOptions(command, arguments.query);
+  command
+      .add_option(
+          "--query-id", arguments.query_ids,
+          "Instead of --queries: search with this row's vector, and omit the row; may be repeated")
+      ->allow_extra_args(false)
+      ->default_str("")
+      ->excludes(command.get_option("--queries")->required(false));
   command.add_option("-k", arguments.k, "Neighbors per query")->required()->default_str("");
   command.add_option("--output", arguments.output, "A .jsonl or .parquet file")->required();
   command.add_flag(

@@ -13,6 +13,7 @@
 #include "serve/coordinator/query_refusals.h"
 #include "serve/coordinator/request_spec.h"
 #include "serve/coordinator/request_validation.h"
+#include "serve/coordinator/rows_by_id.h"
 #include "serve/coordinator/written_rows.h"
 
 namespace flashvec {
@@ -81,7 +82,11 @@ Task<> Coordinator::RunTimingScan(Query query) {
 Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   CO_RETURN_IF_ERROR(co_await WaitForVersion(query));
   const VersionData& version = query.pinned.data();
-  CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
+  if (query.request.has_query_id()) {
+    CO_RETURN_IF_ERROR(co_await ResolveQueryId(searcher_, query));
+  } else {
+    CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
+  }
   for (size_t i = 0; i < GetVectorCount(query.request); ++i) {
     CO_RETURN_IF_ERROR(version.distance_resolution().CheckQuery(GetQueryVector(query.request, i)));
   }

@@ -48,7 +48,6 @@ absl::Status CheckExclusionsBelowRange(const pb::VersionManifest& manifest,
 
 absl::Status ValidateSearchRequest(const pb::VersionManifest& manifest,
                                    v1::SearchRequest& request) {
-  if (request.has_query_id()) return absl::UnimplementedError("query_id is not implemented");
   RETURN_IF_ERROR(CheckVectorCount(request));
   if (const size_t dimension = GetQueryVector(request, 0).size();
       dimension != manifest.dimension()) {

@@ -9,6 +9,7 @@
 #include "index/recall_promise.h"
 #include "rpc/query_vectors.h"
 #include "rpc/request_encoding.h"
+#include "serve/coordinator/rows_by_id.h"
 #include "serve/frontend/routing_service.h"
 #include "serve/shard/shard_service.h"
 #include "util/name.h"
@@ -79,6 +80,11 @@ SearchTask HandleSearch(bool is_forwarded, ServingThread& thread, v1::SearchRequ
   return thread.search_scheduler().Search(std::move(request), {deadline, is_forwarded});
 }
 
+Task<absl::StatusOr<v1::GetResponse>> HandleGet(ServingThread& thread, v1::GetRequest request,
+                                                TimePoint deadline) {
+  return AnswerGet(thread.coordinator(), thread.searcher(), std::move(request), deadline);
+}
+
 // Returns a method for clients that `answer` computes from the thread's view, without waiting.
 template <typename Request, typename Answer>
 RpcMethod CreateViewMethod(pb::NodeMethod number, const ServingThreads& threads,
@@ -103,6 +109,7 @@ RpcService CreateNativeService(const ServingThreads& threads) {
                                       std::bind_front(HandleSearch, /*is_forwarded=*/false)),
       CreateMethod<v1::SearchRequest>(pb::NODE_METHOD_FORWARDED_SEARCH, Role::kCluster, threads,
                                       std::bind_front(HandleSearch, /*is_forwarded=*/true)),
+      CreateMethod<v1::GetRequest>(pb::NODE_METHOD_GET, Role::kQuery, threads, &HandleGet),
       CreateViewMethod<pb::GetNodeKeyRequest>(
           pb::NODE_METHOD_GET_NODE_KEY, threads,
           [](const ServingView& view, const auto& /*request*/) { return GetNodeKey(view); }),

@@ -34,6 +34,7 @@ class ServingThread {
   const ServingView& view() const { return *context_.peers.view(); }
   PeerClient& peers() { return context_.peers; }
   ShardSearcher& searcher() { return searcher_; }
+  Coordinator& coordinator() { return coordinator_; }
   TaskGroup& requests() { return requests_; }
   uint32_t GetLoadWord();
 
