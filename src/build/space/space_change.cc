@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_format.h>
 
+#include "build/space/live_rows.h"
 #include "build/space/row_sample.h"
 #include "flashvec/internal/snapshot.pb.h"
 #include "index/kernels/dense_kernels.h"
@@ -191,13 +192,13 @@ std::string FindSpaceChange(const pb::RowSample& served, const pb::RowSample& sa
 }
 
 absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionManifest& served,
-                                            const pb::RowSample& sample) {
+                                            const pb::RowSample& sample, uint64_t revision) {
   if (served.dimension() != sample.dimension()) {
     return DescribeDimensions(served.dimension(), sample.dimension());
   }
   if (!served.has_row_sample()) return SearchForRows(store, served, sample);
-  ASSIGN_OR_RETURN(const pb::RowSample served_sample, ReadRowSample(store, served));
-  return FindSpaceChange(served_sample, sample);
+  ASSIGN_OR_RETURN(const LiveRows rows, EstimateLiveRows(store, served, revision, sample.ids()));
+  return FindSpaceChange(rows.sample, sample);
 }
 
 absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionManifest& served,
@@ -212,8 +213,11 @@ absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::Versio
         "versions %d and %d have different model tags, and format 1 or 2 stores no row sample",
         served.version(), version.version()));
   }
-  ASSIGN_OR_RETURN(const pb::RowSample sample, ReadRowSample(store, has_sample ? version : served));
-  return FindSpaceChange(store, has_sample ? served : version, sample);
+  const bool is_newer = has_sample && version.base_revision() >= served.base_revision();
+  const pb::VersionManifest& sampled = is_newer || !served.has_row_sample() ? version : served;
+  ASSIGN_OR_RETURN(const pb::RowSample sample, ReadRowSample(store, sampled));
+  return FindSpaceChange(store, &sampled == &version ? served : version, sample,
+                         sampled.base_revision());
 }
 
 absl::Status MakeSpaceChangeError(uint64_t served_version, std::string_view evidence) {

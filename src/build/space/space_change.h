@@ -18,10 +18,10 @@ namespace flashvec {
 // distributions.
 std::string FindSpaceChange(const pb::RowSample& served, const pb::RowSample& sample);
 
-// If `served` has no row sample, searches its lists for rows of `sample`. Returns the errors of
-// `store`.
+// `sample` has the writes up to `revision`, which are therefore applied to `served`. If that has no
+// row sample, searches its lists for rows of `sample`. Returns the errors of `store`.
 absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionManifest& served,
-                                            const pb::RowSample& sample);
+                                            const pb::RowSample& sample, uint64_t revision = 0);
 
 // If neither version has a row sample, compares only their dimensions, and returns NOT_FOUND if
 // their model tags differ.

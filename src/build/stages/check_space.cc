@@ -49,7 +49,8 @@ absl::StatusOr<bool> CompareWithServedVersion(TaskContext& context, pb::RowSampl
       ReadManifest(context.store(), is_rebuild ? spec.rebuilt_manifest() : spec.served_manifest()));
   std::string evidence;
   if (!is_rebuild) {
-    ASSIGN_OR_RETURN(evidence, FindSpaceChange(context.store(), served, sample));
+    ASSIGN_OR_RETURN(evidence,
+                     FindSpaceChange(context.store(), served, sample, spec.base_revision()));
   }
   if (evidence.empty()) {
     context.summary().set_space_version(served.space_version());

@@ -2,12 +2,15 @@
 #include <string>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/numeric/int128.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/space/live_rows.h"
 #include "build/space/row_sample.h"
+#include "build/space/space_change.h"
 #include "build/stages/attributes.h"
 #include "build/stages/merge_writes.h"
 #include "build/stages/query_assignment.h"
@@ -166,6 +169,17 @@ absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, pb::BuildLayout& layo
   return snapshot;
 }
 
+// BuildSpec.min_vector_count, scaled by the effect of the merged writes on the served version.
+absl::StatusOr<uint64_t> ComputeMinRowCount(const TaskContext& context) {
+  const pb::BuildSpec& spec = context.spec();
+  if (spec.min_vector_count() == 0 || spec.base_revision() == 0) return spec.min_vector_count();
+  ASSIGN_OR_RETURN(const auto served, ReadManifest(context.store(), spec.served_manifest()));
+  ASSIGN_OR_RETURN(const LiveRows rows,
+                   EstimateLiveRows(context.store(), served, spec.base_revision()));
+  return static_cast<uint64_t>(absl::uint128(spec.min_vector_count()) * rows.min_count /
+                               std::max<uint64_t>(served.vector_count(), 1));
+}
+
 }  // namespace
 
 absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history) {
@@ -184,12 +198,14 @@ absl::Status RunPinTask(TaskContext& context) {
   layout.MergeFrom(ChooseBuildLayout(spec, snapshot));
   if (MergesWrites(spec) && !context.input().has_snapshot()) return PinLogRanges(context);
 
-  // The context has the row count before any merge. Deletes do not make an export partial.
-  if (std::max(snapshot.vector_count(), context.layout().vector_count()) <
-      spec.min_vector_count()) {
-    return absl::FailedPreconditionError(absl::StrCat(
-        "the input has ", snapshot.vector_count(), " rows, fewer than the required ",
-        spec.min_vector_count(), "; it may be a partial export, so it needs --allow-shrink"));
+  // The publication compares with the version that is served then.
+  absl::StatusOr<uint64_t> min_count = ComputeMinRowCount(context);
+  if (IsMissingOrDamaged(min_count.status())) min_count = 0;
+  RETURN_IF_ERROR(min_count.status());
+  if (snapshot.vector_count() < *min_count) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("the input has ", snapshot.vector_count(), " rows, fewer than the required ",
+                     *min_count, "; it may be a partial export, so it needs --allow-shrink"));
   }
   if (!spec.has_base_manifest()) RETURN_IF_ERROR(CheckManifestSize(spec, layout));
   RETURN_IF_ERROR(CheckTaskMemory(spec, layout));

@@ -213,13 +213,22 @@ absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
   return absl::OkStatus();
 }
 
-// The first version of a tag is compared with the newest served version of the index.
-absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
-  uint64_t current_version = FindCurrentVersion(index, GetSummary(index, version).model_tag());
-  if (current_version == 0) current_version = FindNewestServedVersion(index);
+absl::Status CreateStaleComparisonError() {
+  return absl::UnavailableError("the served version changed while it was being compared");
+}
+
+absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version,
+                              const std::optional<VersionComparison>& comparison) {
+  const uint64_t current_version =
+      FindCountedVersion(index, GetSummary(index, version).model_tag());
   if (current_version == 0) return absl::OkStatus();
-  const uint64_t vector_count = GetSummary(index, version).vector_count();
-  const uint64_t served_count = GetSummary(index, current_version).vector_count();
+  uint64_t vector_count = GetSummary(index, version).vector_count();
+  uint64_t served_count = GetSummary(index, current_version).vector_count();
+  if (comparison && comparison->counted_version != 0) {
+    if (comparison->counted_version != current_version) return CreateStaleComparisonError();
+    vector_count = comparison->row_count;
+    served_count = comparison->counted_row_count;
+  }
   if (vector_count >= ComputeMinVectorCount(served_count)) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "version %d has %d vectors, over %d%% fewer than the %d of the served version %d; pass "
@@ -260,16 +269,14 @@ bool UndoesUnpublish(const pb::IndexRecord& index, uint64_t version) {
   return tag != index.unpublished_tags().end() && tag->second.last_served_version() == version;
 }
 
-absl::Status CreateStaleComparisonError() {
-  return absl::UnavailableError("the served version changed while it was being compared");
-}
-
 absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
                               const PublicationChecks& checks) {
   // The size of a version that has been served is not that of a partial export.
   const bool was_served =
       GetTag(index, version).previous_version() == version || UndoesUnpublish(index, version);
-  if (!checks.allow_shrink && !was_served) RETURN_IF_ERROR(CheckVectorCount(index, version));
+  if (!checks.allow_shrink && !was_served) {
+    RETURN_IF_ERROR(CheckVectorCount(index, version, checks.comparison));
+  }
   if (!checks.comparison) return absl::OkStatus();
   const std::string& model_tag = GetSummary(index, version).model_tag();
   const uint64_t replaced_version = FindReplacedVersion(index, model_tag);
@@ -512,6 +519,11 @@ uint64_t FindReplacedVersion(const pb::IndexRecord& index, std::string_view mode
 uint64_t FindLastDefaultVersion(const pb::IndexRecord& index) {
   if (index.default_tag_state() != pb::IndexRecord::DEFAULT_TAG_STATE_SET) return 0;
   return FindReplacedVersion(index, index.default_model_tag());
+}
+
+uint64_t FindCountedVersion(const pb::IndexRecord& index, const std::string& model_tag) {
+  const uint64_t version = FindCurrentVersion(index, model_tag);
+  return version != 0 ? version : FindNewestServedVersion(index);
 }
 
 bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right) {

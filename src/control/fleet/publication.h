@@ -45,6 +45,10 @@ uint64_t FindReplacedVersion(const pb::IndexRecord& index, std::string_view mode
 // The version that requests without a tag reach or last reached, or 0.
 uint64_t FindLastDefaultVersion(const pb::IndexRecord& index);
 
+// The version whose row count a new one of `model_tag` must reach, or 0. For the first version of a
+// tag, that is the newest served version of the index.
+uint64_t FindCountedVersion(const pb::IndexRecord& index, const std::string& model_tag);
+
 // Whether the records alone show that two existing versions are in one embedding space.
 bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right);
 
@@ -57,6 +61,11 @@ struct VersionComparison {
   absl::Status refusal;
   // The row samples were compared, and are in one embedding space.
   bool has_same_space = false;
+  // Unless 0, the result of FindCountedVersion, and the rows of that version and of the new one at
+  // the later of their base revisions.
+  uint64_t counted_version = 0;
+  uint64_t counted_row_count = 0;
+  uint64_t row_count = 0;
 };
 
 struct PublicationChecks {

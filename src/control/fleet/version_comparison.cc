@@ -1,9 +1,11 @@
 #include "control/fleet/version_comparison.h"
 
+#include <algorithm>
 #include <string>
 
 #include <absl/strings/str_cat.h>
 
+#include "build/space/live_rows.h"
 #include "build/space/space_change.h"
 #include "catalog/records.h"
 #include "catalog/version_schema.h"
@@ -39,6 +41,29 @@ absl::Status CompareSpaces(ObjectStore& store, const pb::IndexRecord& index, uin
   return absl::OkStatus();
 }
 
+absl::Status CountLiveRows(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
+                           VersionComparison& comparison) {
+  const pb::VersionRecord& candidate = index.versions().at(version);
+  const uint64_t served_version = FindCountedVersion(index, candidate.summary().model_tag());
+  if (served_version == 0) return absl::OkStatus();
+  const pb::VersionRecord& served = index.versions().at(served_version);
+  if (served.summary().base_revision() == candidate.summary().base_revision()) {
+    return absl::OkStatus();
+  }
+  const uint64_t revision =
+      std::max(served.summary().base_revision(), candidate.summary().base_revision());
+  const auto estimate_rows = [&](const pb::VersionRecord& record) -> absl::StatusOr<LiveRows> {
+    ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
+    return EstimateLiveRows(store, manifest, revision);
+  };
+  ASSIGN_OR_RETURN(const LiveRows served_rows, estimate_rows(served));
+  ASSIGN_OR_RETURN(const LiveRows rows, estimate_rows(candidate));
+  comparison.counted_version = served_version;
+  comparison.counted_row_count = served_rows.min_count;
+  comparison.row_count = rows.max_count;
+  return absl::OkStatus();
+}
+
 // If the manifest of an earlier format is lost, only the part in `record` is known.
 absl::StatusOr<v1::VersionSummary> ReadSchema(ObjectStore& store, const pb::VersionRecord& record) {
   v1::VersionSummary summary = record.summary();
@@ -70,6 +95,11 @@ absl::StatusOr<VersionComparison> CompareWithReplacedVersion(ObjectStore& store,
   VersionComparison comparison;
   if (request.mode() == v1::PUBLISH_MODE_UNLOAD || !index.versions().contains(version)) {
     return comparison;
+  }
+  if (!request.allow_shrink() && request.mode() != v1::PUBLISH_MODE_LOAD) {
+    // Without the log, the counts of the versions themselves are compared.
+    const absl::Status status = CountLiveRows(store, index, version, comparison);
+    if (!IsMissingOrDamaged(status)) RETURN_IF_ERROR(status);
   }
   comparison.replaced_version =
       FindReplacedVersion(index, index.versions().at(version).summary().model_tag());

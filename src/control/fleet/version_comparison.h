@@ -10,7 +10,8 @@
 
 namespace flashvec {
 
-// Compares the embedding spaces and the schemas, unless `request` allows their change.
+// Compares the row counts, the embedding spaces and the schemas, unless `request` allows their
+// change.
 absl::StatusOr<VersionComparison> CompareWithReplacedVersion(ObjectStore& store,
                                                              const pb::IndexRecord& index,
                                                              const v1::PublishRequest& request);

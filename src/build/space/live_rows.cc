@@ -1,0 +1,94 @@
+#include "build/space/live_rows.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "build/space/row_sample.h"
+#include "storage/objects/object_ref.h"
+#include "util/status_macros.h"
+#include "writelog/log_reader.h"
+#include "writelog/write_record.h"
+
+namespace flashvec {
+namespace {
+
+constexpr double kStandardErrorCount = 3;
+
+// For each upserted or deleted id, whether it is live.
+using WrittenIdStates = absl::flat_hash_map<uint64_t, bool>;
+
+void EstimateCounts(uint64_t base_count, const WrittenIdStates& states, LiveRows& rows) {
+  const auto total = static_cast<double>(base_count);
+  const auto sampled_count = static_cast<double>(rows.sample.ids_size());
+  const auto hit_count = static_cast<double>(
+      std::ranges::count_if(rows.sample.ids(), [&](uint64_t id) { return states.contains(id); }));
+  const double share = hit_count / std::max(1.0, sampled_count);
+  const double variance =
+      (hit_count + 1) * (1 - share) * std::max(0.0, 1 - sampled_count / std::max(1.0, total));
+  const double margin = kStandardErrorCount * std::sqrt(variance) / std::max(1.0, sampled_count);
+  const uint64_t upserted_count =
+      std::ranges::count(states, true, &WrittenIdStates::value_type::second);
+  const auto count_rows = [&](double hidden_share) {
+    const auto hidden_count =
+        static_cast<uint64_t>(std::round(std::clamp(hidden_share, 0.0, 1.0) * total));
+    return base_count - std::min<uint64_t>(hidden_count, states.size()) + upserted_count;
+  };
+  rows.min_count = count_rows(share + margin);
+  rows.max_count = count_rows(share - margin);
+}
+
+}  // namespace
+
+absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionManifest& manifest,
+                                          uint64_t revision, std::span<const uint64_t> added_ids) {
+  LiveRows rows{manifest.vector_count(), manifest.vector_count()};
+  pb::RowSample& sample = rows.sample;
+  if (manifest.has_row_sample()) {
+    RETURN_IF_ERROR(ReadMessageWithRetries(store, manifest.row_sample(), sample));
+  }
+  if (revision <= manifest.base_revision()) return rows;
+
+  // Empty for an absent row.
+  absl::flat_hash_map<uint64_t, std::vector<float>> vectors;
+  std::vector<uint64_t> ids(sample.ids().begin(), sample.ids().end());
+  for (size_t row = 0; row < ids.size(); ++row) {
+    const std::span<const float> vector = ViewRows(sample).row(row);
+    vectors[ids[row]].assign(vector.begin(), vector.end());
+  }
+  for (const uint64_t id : added_ids) {
+    if (manifest.has_row_sample() && vectors.try_emplace(id).second) ids.push_back(id);
+  }
+  WrittenIdStates states;
+  const WriteSchema schema = GetWriteSchema(manifest);
+  const auto apply_record = [&](const pb::WriteRecord& record) -> absl::Status {
+    const ProjectedWrite write = ProjectRecord(record, schema);
+    if (write.kind == pb::WRITE_KIND_UPDATE) return absl::OkStatus();
+    const size_t dimension = write.kind == pb::WRITE_KIND_UPSERT ? schema.dimension : 0;
+    for (size_t row = 0; row < write.ids.size(); ++row) {
+      states[write.ids[row]] = dimension > 0;
+      const auto entry = vectors.find(write.ids[row]);
+      if (entry == vectors.end()) continue;
+      const auto vector = std::span(write.vectors).subspan(row * dimension, dimension);
+      entry->second.assign(vector.begin(), vector.end());
+      if (dimension > 0) RETURN_IF_ERROR(CanonicalizeVector(manifest.metric(), entry->second));
+    }
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(
+      ReadLogRecords(store, manifest.index(), manifest.base_revision(), revision, apply_record));
+  EstimateCounts(manifest.vector_count(), states, rows);
+  sample.clear_ids();
+  sample.clear_values();
+  for (const uint64_t id : ids) {
+    const std::vector<float>& vector = vectors[id];
+    if (!vector.empty()) sample.add_ids(id);
+    sample.mutable_values()->Add(vector.begin(), vector.end());
+  }
+  return rows;
+}
+
+}  // namespace flashvec
