@@ -103,8 +103,8 @@ struct CallOutcome {
 };
 
 // Returns when `stop` is requested and all calls have finished.
-absl::Status SendUpserts(WriteLoad& load, TimePoint start_time, const std::stop_token& stop,
-                         std::deque<CallOutcome>& outcomes) {
+absl::Status SendWrites(WriteLoad& load, TimePoint start_time, const std::stop_token& stop,
+                        std::deque<CallOutcome>& outcomes) {
   std::atomic<size_t> pending_count = 0;
   const absl::Cleanup wait_for_calls = [&] { WaitUntilZero(pending_count); };
   for (uint64_t sent_row_count = 0;;) {
@@ -122,9 +122,8 @@ absl::Status SendUpserts(WriteLoad& load, TimePoint start_time, const std::stop_
     CallOutcome& outcome = outcomes.emplace_back(rows.ids.size(), scheduled_time);
     sent_row_count += rows.ids.size();
     ++pending_count;
-    SendRows(*load.client, WriteOperation::kUpsert,
-             {.index = load.index, .model_tag = load.model_tag}, load.input.attribute_names(), rows,
-             [&](WriteResult result) {
+    SendRows(*load.client, load.operation, {.index = load.index, .model_tag = load.model_tag},
+             load.input.attribute_names(), rows, [&](WriteResult result) {
                outcome.end_time = Clock::now();
                outcome.result = std::move(result);
                --pending_count;
@@ -139,9 +138,8 @@ absl::StatusOr<WriteSummary> WriteLoad::RunBesideQueries(absl::FunctionRef<void(
   std::deque<CallOutcome> outcomes;
   absl::Status status;
   const TimePoint start_time = Clock::now();
-  std::jthread sender([&](const std::stop_token& stop) {
-    status = SendUpserts(*this, start_time, stop, outcomes);
-  });
+  std::jthread sender(
+      [&](const std::stop_token& stop) { status = SendWrites(*this, start_time, stop, outcomes); });
   send_queries();
   TimePoint end_time = Clock::now();
   sender = {};

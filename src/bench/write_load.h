@@ -1,4 +1,4 @@
-// Sends upserts at a fixed rate beside the queries of a run, and measures when nodes apply them.
+// Sends writes at a fixed rate beside the queries of a run, and measures when nodes apply them.
 #pragma once
 
 #include <cstddef>
@@ -39,12 +39,13 @@ struct WriteSummary {
 };
 
 struct WriteLoad {
-  // Sends upserts, however many are outstanding, while `send_queries` runs. They continue where the
+  // Sends calls, however many are outstanding, while `send_queries` runs. They continue where the
   // previous call has stopped in `input`, and start again at its end.
   absl::StatusOr<WriteSummary> RunBesideQueries(absl::FunctionRef<void()> send_queries);
 
   std::string index;
   std::string model_tag;
+  WriteOperation operation = WriteOperation::kUpsert;
   double rows_per_second = 0;
   size_t rows_per_call = 0;
   // Has at least one row.

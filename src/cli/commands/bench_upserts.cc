@@ -16,7 +16,9 @@ absl::StatusOr<WriteInput> OpenUpserts(const Config& config, const UpsertArgumen
                                        const v1::VersionSummary& version) {
   ASSIGN_OR_RETURN(WriteInputOptions options, ResolveWriteInput(config, arguments.input, version));
   options.first_row_id = arguments.first_id;
-  if (!options.first_row_id && !options.ids_file) {
+  if (arguments.operation == WriteOperation::kUpdate) {
+    options.dimension = 0;
+  } else if (!options.first_row_id && !options.ids_file) {
     ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(options.files[0], {}));
     const VectorSchema& schema = reader->schema();
     const bool has_only_vectors =
@@ -24,7 +26,9 @@ absl::StatusOr<WriteInput> OpenUpserts(const Config& config, const UpsertArgumen
     if (has_only_vectors) options.first_row_id = version.vector_count();
   }
   ASSIGN_OR_RETURN(WriteInput input, WriteInput::Open(std::move(options)));
-  if (input.row_count() == 0) return absl::InvalidArgumentError("--upserts has no rows");
+  if (input.row_count() == 0) {
+    return absl::InvalidArgumentError("--upserts or --updates has no rows");
+  }
   return input;
 }
 
@@ -32,7 +36,7 @@ absl::StatusOr<WriteInput> OpenUpserts(const Config& config, const UpsertArgumen
 
 void AddUpsertOptions(CLI::App& command, UpsertArguments& arguments) {
   CLI::Option* rate =
-      command.add_option("--write-rate", arguments.rows_per_second, "Upserted rows per second")
+      command.add_option("--write-rate", arguments.rows_per_second, "Written rows per second")
           ->check(MakeRangeValidator(0.001, 1e8))
           ->default_str("");
   CLI::Option* upserts =
@@ -43,7 +47,23 @@ void AddUpsertOptions(CLI::App& command, UpsertArguments& arguments) {
           ->allow_extra_args(false)
           ->needs(rate)
           ->excludes("--groundtruth");
-  rate->needs(upserts);
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--updates",
+          [&arguments](const std::vector<std::string>& paths) {
+            arguments.input.inputs = paths;
+            arguments.operation = WriteOperation::kUpdate;
+          },
+          "Instead of --upserts: ids with the attribute columns to set")
+      ->allow_extra_args(false)
+      ->needs(rate)
+      ->excludes(upserts)
+      ->excludes("--groundtruth");
+  rate->check([&command](const std::string&) {
+    return command.count("--upserts") + command.count("--updates") > 0
+               ? ""
+               : "requires --upserts or --updates";
+  });
   CLI::Option* ids = command
                          .add_option("--upsert-ids", arguments.input.ids_file,
                                      "One id per row of --upserts, as .u64bin or .npy")
@@ -74,6 +94,7 @@ absl::StatusOr<WriteLoad> CreateWriteLoad(const ClusterConnection& cluster,
   WriteLoad load{
       .index = query.index,
       .model_tag = query.model_tag,
+      .operation = arguments.operation,
       .rows_per_second = arguments.rows_per_second,
       .rows_per_call = std::clamp<size_t>(
           rows_per_call, 1, GetMaxRowsPerWrite(version.dimension(), input.CountMaxValuesPerRow())),

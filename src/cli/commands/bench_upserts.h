@@ -1,4 +1,4 @@
-// The options of `bench --upserts`.
+// The options of `bench --upserts` and `--updates`.
 #pragma once
 
 #include <cstddef>
@@ -15,6 +15,7 @@ namespace flashvec {
 struct UpsertArguments {
   // Without `inputs`, nothing is written.
   WriteInputArguments input;
+  WriteOperation operation = WriteOperation::kUpsert;
   std::optional<uint64_t> first_id;
   double rows_per_second = 0;
   // 0 selects the rows of 10 ms.

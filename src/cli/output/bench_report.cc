@@ -81,7 +81,7 @@ std::string FormatErrors(const std::map<std::string, uint64_t>& counts,
 
 void AppendWriteRows(const WriteSummary& writes, std::vector<std::vector<std::string>>& rows) {
   rows.push_back(
-      {"Upserts", StrFormat("%d rows (%.0f/s)", writes.written_row_count, writes.rows_per_second)});
+      {"Writes", StrFormat("%d rows (%.0f/s)", writes.written_row_count, writes.rows_per_second)});
   rows.push_back({"Acknowledged", FormatDelay(writes.acknowledgement)});
   rows.push_back({"Then visible", FormatDelay(writes.visibility)});
   if (writes.failed_row_counts.empty()) return;
