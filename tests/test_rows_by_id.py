@@ -103,17 +103,20 @@ def test_id_index_that_exceeds_the_flash_budget_is_read_from_the_store(cluster):
         nodes = [fetch_node_stats(cluster.directory, name) for name in ("node0", "node1")]
         return sum(drive.read_count for node in nodes for drive in node.drives)
 
-    client = cluster.connect()
-    read_counts = []
-    for index, copies in (("compact", 1), ("large", 8)):
-        build_index(
-            cluster, index, 10_000, copies=copies, bits_per_dimension=6, no_precise_lists=True
-        )
+    def build_and_get(index, copies):
+        options = {"copies": copies, "bits_per_dimension": 6, "no_precise_lists": True}
+        row_bytes = build_index(cluster, index, 10_000, **options)["summary"]["list_bytes"] / 10_000
         previous_count = get_drive_reads()
-        rows = client.get(index, IDS[:50])
-        read_counts.append(get_drive_reads() - previous_count)
+        rows = cluster.connect().get(index, IDS[:50])
         assert (rows.vectors == VECTORS[:50].astype(np.float16)).all()
-    assert read_counts[0] > 0 == read_counts[1]
+        return row_bytes, get_drive_reads() - previous_count
+
+    small_bytes, small_read_count = build_and_get("small", 8)
+    medium_bytes, medium_read_count = build_and_get("medium", 12)
+    assert small_read_count > 0 and medium_read_count > 0
+    # Only the id index, of about 150 bytes for each row, takes this version beyond 1,150 bytes.
+    copies = 12 + round(4 * (1150 + 75 - medium_bytes) / (medium_bytes - small_bytes))
+    assert build_and_get("large", copies)[1] == 0
 
 
 def test_every_client_returns_the_rows_in_the_order_of_the_ids(cluster, client):

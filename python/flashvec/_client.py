@@ -139,7 +139,7 @@ class Client(BaseClient):
     def _run_requests(self, requests: Iterable[Request], concurrency: int) -> list[Any]:
         unsent_requests = enumerate(requests)
         outcomes: dict[int, Outcome] = {}
-        results: list[SearchResult | int] = []
+        results: list[SearchResult | Rows | int] = []
         sent_count = 0
         with contextlib.closing(CompletionQueue()) as queue:
             while True:

@@ -98,11 +98,11 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   RETURN_IF_ERROR(CheckOutputIsNotInput(arguments, query_files));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const auto query_ids, ReadIdArguments(arguments.query_ids, "", ""));
-  VectorBatch batch{Matrix(query_ids.size(), 0)};
+  VectorBatch batch;
   if (query_ids.empty()) {
     ASSIGN_OR_RETURN(batch, ReadVectorFiles(query_files, options, arguments.query.max_query_count));
   }
-  const Matrix& queries = batch.vectors;
+  const size_t query_count = query_ids.size() + batch.vectors.row_count();
   ASSIGN_OR_RETURN(const auto exclude_ids,
                    ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
@@ -125,11 +125,15 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   std::deque<std::future<TimedResult>> pending_results;
   size_t failed_count = 0;
   absl::Status first_error;
-  for (size_t query_index = 0; query_index < queries.row_count(); ++query_index) {
+  for (size_t query_index = 0; query_index < query_count; ++query_index) {
     while (pending_results.size() < arguments.concurrency &&
-           query_index + pending_results.size() < queries.row_count()) {
-      query.vector = queries.row(query_index + pending_results.size());
-      if (!query_ids.empty()) query.query_id = query_ids[query_index + pending_results.size()];
+           query_index + pending_results.size() < query_count) {
+      const size_t next_index = query_index + pending_results.size();
+      if (query_ids.empty()) {
+        query.vector = batch.vectors.row(next_index);
+      } else {
+        query.query_id = query_ids[next_index];
+      }
       pending_results.push_back(StartSearch(*transport, query));
     }
     const TimedResult row = pending_results.front().get();
@@ -140,7 +144,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
     RETURN_IF_ERROR(writer->Append(query_index, row));
   }
   RETURN_IF_ERROR(writer->Finish());
-  return MakeResult(arguments, queries.row_count(), failed_count, first_error);
+  return MakeResult(arguments, query_count, failed_count, first_error);
 }
 
 }  // namespace
