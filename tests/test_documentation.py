@@ -11,7 +11,7 @@ from harness.command import ENVIRONMENT
 
 PAGES = sorted(
     page
-    for name in (".", "benchmarks", "docs", "journal")
+    for name in (".", "benchmarks", "docs", "docs/recipes", "journal")
     for page in (REPOSITORY / name).glob("*.md")
 )
 
@@ -46,15 +46,32 @@ def test_readme_commands_run_as_written(tmp_path):
     assert '"ids"' in (tmp_path / "results.jsonl").read_text()
 
 
-def test_tutorial_runs_as_written(tmp_path):
-    text = (REPOSITORY / "docs/tutorial.md").read_text()
+def run_page(name, directory):
+    text = (REPOSITORY / "docs" / name).read_text()
     commands = [
         code if language == "sh" else f"{sys.executable} - <<'END'\n{code}END\n"
         for language, code in re.findall(r"```(sh|python)\n(.*?)```", text, re.S)
     ]
-    output = run_session("".join(commands), tmp_path)
+    return run_session("".join(commands), directory)
+
+
+def test_tutorial_runs_as_written(tmp_path):
+    output = run_page("tutorial.md", tmp_path)
     assert re.search(r"\n1 +serving.*\n2 +rolled_back", output)
     assert (tmp_path / "results.parquet").exists()
+
+
+RECIPE_OUTPUTS = {
+    "feed": "Repeated videos: 0\nMost from one creator: 3\nUpload found: True\n"
+    "Found after takedown: False\n",
+    "ads": "All bids reach the floor: True\nExhausted ads shown: 0 of 500\n",
+    "shop": "Similar products: 20\nPrice: 9.99 Deleted product found: False\n",
+}
+
+
+@pytest.mark.parametrize("name", RECIPE_OUTPUTS)
+def test_recipe_runs_as_written(tmp_path, name):
+    assert RECIPE_OUTPUTS[name] in run_page(f"recipes/{name}.md", tmp_path)
 
 
 def test_every_command_is_in_the_manual():
