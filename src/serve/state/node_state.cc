@@ -80,8 +80,10 @@ class CatalogNodeState final : public NodeState {
             [this](const pb::ObjectRef& ref) { return node_catalog_.LoadDenylist(ref); },
             Duration::zero(), change_signal_),
         version_loader_(
-            [&store, &drives](const pb::ObjectRef& ref) {
-              return RunBehindQueries(drives, [&] { return VersionData::Load(store, ref); });
+            [&store, &drives,
+             routers = std::make_shared<SharedRouters>()](const pb::ObjectRef& ref) {
+              return RunBehindQueries(drives,
+                                      [&] { return VersionData::Load(store, ref, routers.get()); });
             },
             options_.unload_grace_period, change_signal_),
         shard_loader_(

@@ -16,6 +16,7 @@
 #include "index/query/query_plan.h"
 #include "index/routing/router.h"
 #include "index/routing/shard_map.h"
+#include "serve/state/shared_routers.h"
 #include "storage/objects/object_store.h"
 
 namespace flashvec {
@@ -23,18 +24,19 @@ namespace flashvec {
 // Immutable apart from the load counters. Thread-safe.
 class VersionData {
  public:
-  // Returns the errors of src/storage/objects/version_files.h.
+  // Returns the errors of src/storage/objects/version_files.h. `routers` may be null.
   static absl::StatusOr<std::shared_ptr<const VersionData>> Load(ObjectStore& store,
-                                                                 const pb::ObjectRef& manifest_ref);
+                                                                 const pb::ObjectRef& manifest_ref,
+                                                                 SharedRouters* routers = nullptr);
 
-  VersionData(pb::VersionManifest manifest, Codec codec, Router router, ShardMap shard_map,
-              ProbeModel probe_model, MatrixView sampled_rows);
+  VersionData(pb::VersionManifest manifest, Codec codec, std::shared_ptr<const Router> router,
+              ShardMap shard_map, ProbeModel probe_model, MatrixView sampled_rows);
 
   const pb::VersionManifest& manifest() const { return manifest_; }
   uint64_t version() const { return manifest_.version(); }
   uint64_t list_set_id() const { return manifest_.list_set_id(); }
   const Codec& codec() const { return codec_; }
-  const Router& router() const { return router_; }
+  const Router& router() const { return *router_; }
   const ShardMap& shard_map() const { return shard_map_; }
   uint64_t home_table_checksum() const { return home_table_checksum_; }
   const ProbeModel& probe_model() const { return probe_model_; }
@@ -42,7 +44,7 @@ class VersionData {
 
   RoutingData GetRoutingData() const {
     RoutingData routing = CreateRoutingData(manifest_, codec_);
-    routing.router = &router_;
+    routing.router = router_.get();
     routing.probe_model = &probe_model_;
     routing.shard_map = &shard_map_;
     return routing;
@@ -63,7 +65,7 @@ class VersionData {
   const pb::VersionManifest manifest_;
   const uint64_t home_table_checksum_;
   const Codec codec_;
-  const Router router_;
+  const std::shared_ptr<const Router> router_;
   const ShardMap shard_map_;
   const ProbeModel probe_model_;
   const DistanceResolution distance_resolution_;
