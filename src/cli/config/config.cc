@@ -112,6 +112,8 @@ Settings BindControllerSettings(Config& config) {
       {"controller.retry_delay_s", BindSeconds(build.retry_delay)},
       {"controller.quarantine_duration_s", BindSeconds(build.quarantine_duration)},
       {"controller.garbage_collection_interval_s", BindSeconds(build.garbage_collection_interval)},
+      {"controller.audit_read_mb_per_s",
+       BindNumber(controller.drift.audit_read_mb_per_s, 1.0, 1e9)},
       {"controller.audit_worker_share", BindNumber(controller.drift.audit_worker_share, 0.0001, 1)},
       {"controller.min_audit_interval_s", BindSeconds(controller.drift.min_audit_interval, 0.1)},
       {"controller.rebuild_on_drift", BindBool(controller.drift.rebuild_if_out_of_reach)},

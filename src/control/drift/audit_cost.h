@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "control/drift/drift_options.h"
+#include "util/clock.h"
+
 namespace flashvec {
 
 // The worker time that an audit is charged. An outage of the store is no cost of the audit, and
@@ -24,5 +27,18 @@ class AuditCostEstimator {
 
   double max_time_ratio_ = kMinTimeRatioLimit;
 };
+
+struct AuditCost {
+  double worker_seconds = 0;
+  double read_bytes = 0;
+};
+
+// The time from the start of an audit to that of the next, with `thread_count` worker threads.
+inline Duration ComputeAuditInterval(const DriftOptions& options, const AuditCost& cost,
+                                     double thread_count) {
+  return std::max({options.min_audit_interval,
+                   FromSeconds(cost.worker_seconds / (options.audit_worker_share * thread_count)),
+                   FromSeconds(cost.read_bytes / (1e6 * options.audit_read_mb_per_s))});
+}
 
 }  // namespace flashvec

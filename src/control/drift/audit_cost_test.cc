@@ -20,5 +20,17 @@ TEST(AuditCostEstimatorTest, ChargesAllOfAStoreThatStaysSlow) {
   }
 }
 
+TEST(AuditIntervalTest, KeepsEachBudget) {
+  const DriftOptions options;
+  EXPECT_EQ(ComputeAuditInterval(options, {.worker_seconds = 1, .read_bytes = 1e6}, 8),
+            options.min_audit_interval);
+  EXPECT_NEAR(
+      ToSeconds(ComputeAuditInterval(options, {.worker_seconds = 80, .read_bytes = 1e9}, 8)), 100,
+      1e-6);
+  EXPECT_NEAR(
+      ToSeconds(ComputeAuditInterval(options, {.worker_seconds = 4e5, .read_bytes = 2e14}, 8000)),
+      2e5, 1e-3);
+}
+
 }  // namespace
 }  // namespace flashvec

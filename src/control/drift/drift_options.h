@@ -10,6 +10,9 @@ namespace flashvec {
 struct DriftOptions {
   // The share of all worker threads' time that the audits of one served version may use.
   double audit_worker_share = 0.1;
+  // The mean rate at which those audits may read the store. It spaces the audits of 200 billion
+  // vectors two days apart, so that each daily version gets one.
+  double audit_read_mb_per_s = 1000;
   // The least time from one audit of a version to the next. A correction also waits this long
   // after the detection, so that the nodes' sample of recent queries reflects the change.
   Duration min_audit_interval = std::chrono::seconds(10);

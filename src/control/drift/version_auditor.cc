@@ -30,6 +30,13 @@ constexpr size_t kMaxBatchSize = 2000;
 constexpr size_t kMaxWindowSize = 4000;
 constexpr uint64_t kLargeDenylistChange = 1000;
 
+// How often an audit reads the stored rows.
+constexpr double kRowPassCount = 2;
+
+uint64_t GetVectorBytes(const v1::VersionSummary& summary) {
+  return summary.vector_count() * summary.dimension() * sizeof(float);
+}
+
 // UNAVAILABLE if there is none. Assumes that all workers have the threads of the largest.
 absl::StatusOr<size_t> CountWorkerThreads(TaskDispatcher& dispatcher) {
   const size_t worker_count =
@@ -107,14 +114,13 @@ void VersionAuditor::RunAudit(const std::stop_token& stop_token,
   auto batch = thread_count.ok() ? ScoreBatch(stop_token, on_progress) : thread_count.status();
   if (stop_token.stop_requested() || (batch.ok() && batch->empty())) return;
 
-  const double budget_thread_count =
-      options_.audit_worker_share * static_cast<double>(thread_count.value_or(1));
-  const double charged_seconds =
-      cost_estimator_.ChargeAudit(attempt_seconds_, cpu_seconds_, batch.ok());
+  const AuditCost cost = {
+      .worker_seconds = cost_estimator_.ChargeAudit(attempt_seconds_, cpu_seconds_, batch.ok()),
+      .read_bytes = batch.ok() ? kRowPassCount * static_cast<double>(GetVectorBytes(summary_)) : 0};
   may_start_early_ = false;
   early_due_time_ = std::max(due_time_, start_time);
-  due_time_ = early_due_time_ + std::max(options_.min_audit_interval,
-                                         FromSeconds(charged_seconds / budget_thread_count));
+  due_time_ = early_due_time_ +
+              ComputeAuditInterval(options_, cost, static_cast<double>(thread_count.value_or(1)));
   if (!batch.ok() && report_.error().empty()) {
     spdlog::warn("cannot audit version {} of index {}: {}", report_.version(), report_.index(),
                  batch.status().message());
@@ -196,9 +202,9 @@ absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,
   statistics.set_name(plan.name);
   statistics.set_attempt_seconds(attempt_seconds_);
   statistics.set_cpu_seconds(cpu_seconds_);
-  StageSchedule schedule(
-      context_.options, absl::StrCat(object_prefix, "/attempts/", plan.name), std::move(plan.tasks),
-      statistics, {.vector_bytes = summary_.vector_count() * summary_.dimension() * sizeof(float)});
+  StageSchedule schedule(context_.options, absl::StrCat(object_prefix, "/attempts/", plan.name),
+                         std::move(plan.tasks), statistics,
+                         {.vector_bytes = GetVectorBytes(summary_)});
   StageResults results;
   RETURN_IF_ERROR(
       context_.dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {
