@@ -2,11 +2,12 @@
 // simulates the queues of the nodes, and prints one row for each scheme:
 //
 //   shard_design_benchmark STORE_DIRECTORY MANIFEST_KEY LOGGED_QUERIES BASE_VECTORS UNSEEN_QUERIES
-//       NODES SHARDS:COPIES...
+//       NODES SHARDS:COPIES[:partitions]...
 //
 // The three vector files may be "-" for none. COPIES is the drive space of all nodes as a
 // multiple of the index. With fewer shards than nodes, each node holds one; otherwise shards have
-// two replicas on a ring. "0:0" selects the version's own shards.
+// two replicas on a ring. "0:0" selects the version's own shards. With ":partitions", the design
+// places the hot and the cold lists of whole partitions, as it does for the largest indexes.
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
@@ -114,26 +115,30 @@ double SimulateGoodput(const TasksByQuery& tasks, uint32_t node_count, double sa
 }
 
 // Runs `plan` until every task of its first scan step has its lists.
-absl::Status SelectLists(Metric metric, std::span<const float> query, IndexSource& source,
-                         QueryPlan& plan) {
+absl::Status SelectLists(const RoutingData& routing, std::span<const float> query,
+                         IndexSource& source, QueryPlan& plan) {
   for (;; plan.Advance()) {
     const bool is_scan = plan.step() == QueryPlan::Step::kScanLists;
     for (ShardTask* task : plan.tasks()) {
       if (is_scan && !task->threshold) continue;
       ASSIGN_OR_RETURN(const auto blocks, source.GetGroupBlocks(task->groups));
-      ScoreGroups(metric, query, blocks, task->GetCandidateLimit(), task->candidates);
+      ScoreGroups(routing.router->metric(), routing.MapQuery(query), blocks,
+                  task->GetCandidateLimit(), task->candidates);
       if (is_scan) task->SelectLists();
     }
     if (is_scan) return absl::OkStatus();
   }
 }
 
-absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Router& router,
-                          IndexSource& source, MatrixView queries, uint32_t node_count) {
+absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Codec& codec,
+                          const Router& router, IndexSource& source, MatrixView queries,
+                          uint32_t node_count) {
   ASSIGN_OR_RETURN(const ShardMap map, ShardMap::Create(manifest, router.partition_count()));
   ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(manifest.probe_model()));
-  const RoutingData routing{&router, &model, &map, manifest.vector_count(),
-                            SkipLimits::FromManifest(manifest)};
+  RoutingData routing = CreateRoutingData(manifest, codec);
+  routing.router = &router;
+  routing.probe_model = &model;
+  routing.shard_map = &map;
   const double query_share = 1 / static_cast<double>(queries.row_count());
   double one_node_share = 0;
   double two_round_share = 0;
@@ -146,7 +151,7 @@ absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Router& rou
   for (size_t row = 0; row < queries.row_count(); ++row) {
     plan.Start(routing, {.vector = queries.row(row), .k = 1000 + row * 7 % 2001});
     if (plan.tasks().size() > 1) two_round_share += query_share;
-    RETURN_IF_ERROR(SelectLists(router.metric(), queries.row(row), source, plan));
+    RETURN_IF_ERROR(SelectLists(routing, queries.row(row), source, plan));
     const std::vector<uint32_t> choices =
         ListNodes(manifest, plan.planner().ranking().homes(), node_count);
     tasks[row] = {{choices, kQueryTime}};
@@ -193,30 +198,33 @@ absl::Status RunBenchmark(std::span<const std::string> arguments) {
   if (!manifest.ParseFromString(bytes)) return absl::DataLossError("the manifest is malformed");
   ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(*store, manifest));
   ASSIGN_OR_RETURN(const Router router, ReadRouter(*store, manifest));
-  ASSIGN_OR_RETURN(
-      const ShardUnits units,
-      ReadShardUnits(*store, manifest.partition_graph(), router, ShardUnits::Granularity::kGroups));
+  const Codec codec = source->CreateSearcher().codec();
   ASSIGN_OR_RETURN(const Matrix logged_queries, ReadVectors(*store, arguments[2], router));
   ASSIGN_OR_RETURN(const Matrix base_vectors, ReadVectors(*store, arguments[3], router));
   ASSIGN_OR_RETURN(const Matrix unseen_queries, ReadVectors(*store, arguments[4], router));
   const uint32_t node_count = std::stoul(arguments[5]);
 
   for (const std::string& argument : arguments.subspan(6)) {
-    const std::pair<std::string, std::string> fields = absl::StrSplit(argument, ':');
-    ShardScheme scheme{.shard_count = static_cast<uint32_t>(std::stoul(fields.first))};
+    const std::vector<std::string> fields = absl::StrSplit(argument, ':');
+    ShardScheme scheme{.shard_count = static_cast<uint32_t>(std::stoul(fields.at(0)))};
     scheme.node_count = scheme.shard_count < node_count ? node_count : 0;
-    scheme.overlap =
-        std::stod(fields.second) * std::min(0.5, 1.0 * scheme.shard_count / node_count);
+    scheme.overlap = std::stod(fields.at(1)) * std::min(0.5, 1.0 * scheme.shard_count / node_count);
     pb::VersionManifest version = manifest;
     const TimePoint start_time = Clock::now();
     if (scheme.shard_count > 0) {
-      ASSIGN_OR_RETURN(const ShardDesign design,
-                       DesignShards({router, units, logged_queries, base_vectors}, scheme));
+      ASSIGN_OR_RETURN(
+          const ShardUnits units,
+          ReadShardUnits(*store, manifest.partition_graph(), router,
+                         fields.back() == "partitions" ? ShardUnits::Granularity::kPartitions
+                                                       : ShardUnits::Granularity::kGroups));
+      ASSIGN_OR_RETURN(
+          const ShardDesign design,
+          DesignShards({router, units, logged_queries, base_vectors, codec.index_space()}, scheme));
       *version.mutable_shards() = design.shards;
       version.set_home_table(design.home_table.Serialize());
     }
     absl::PrintF("%-7s %4.1f s, ", argument, ToSeconds(Clock::now() - start_time));
-    RETURN_IF_ERROR(PrintOutcome(version, router, *source, unseen_queries, node_count));
+    RETURN_IF_ERROR(PrintOutcome(version, codec, router, *source, unseen_queries, node_count));
   }
   return absl::OkStatus();
 }
@@ -228,7 +236,7 @@ int main(int argc, char** argv) {
   if (argc < 8) {
     absl::FPrintF(stderr,
                   "usage: %s STORE_DIRECTORY MANIFEST_KEY LOGGED_QUERIES BASE_VECTORS "
-                  "UNSEEN_QUERIES NODES SHARDS:COPIES...\n",
+                  "UNSEEN_QUERIES NODES SHARDS:COPIES[:partitions]...\n",
                   argv[0]);
     return EXIT_FAILURE;
   }
