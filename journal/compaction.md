@@ -71,3 +71,62 @@ are 360 million rows, which no RAM budget holds.
 Sampled answers have different revisions. Scoring all against the newest rows counts every later write as a miss, which
 looks like drift. One exact search for each revision would multiply the cost. Each changed row instead becomes a few
 states with a range of revisions, and one pass scores each answer against the states that were live at its own.
+
+## Where upserted rows go
+
+At 10,000 upserts/s, 10M rows need a compaction every 100 s. That takes about 550 CPU seconds, but new training takes over 5,000,
+during which 12 workers fall behind by 4M rows. Sustained writes must therefore never need new training. Copies chosen by geometry
+did: on 1M `tower` rows, replacing 10% raised the lists from 190 to 208, and the next 10% caused new training.
+
+A compaction now routes the logged queries, finds those that need each upserted row, and covers them greedily with the lists that
+they read. These single runs replace 20% of 500,000 `tower` rows. The trained lists have a recall of 0.909, and the list counts are not scaled.
+
+| Option | Recall | Upserted rows |
+| --- | --- | --- |
+| Exact set cover, 32 queries for each row, prices from the square root of a list's reads | 0.886 | 0.893 |
+| Without evictions | 0.883 | 0.768 |
+| And four times the queries | 0.886 | 0.786 |
+| Or prices proportional to the reads | 0.885 | 0.777 |
+| A copy meets only 75% of a query's demand, and proportional prices rise with each copy (changed together) | 0.905 | 0.885 |
+| Evictions from twice the price instead of four times, and only the best 384 lists | 0.906 | 0.896 |
+| The same with 60% | 0.904 | 0.885 |
+| **88%, and 64 queries for each row** | 0.907 | 0.915 |
+| 85%, and 96 queries | 0.909 | 0.919 |
+
+With fixed prices, 235,000 entries stayed free while popular lists overflowed. Rising prices leave 91,000.
+
+**Primaries change the list counts.** The probe model uses the lists' primary counts. With each primary in the nearest list, three rounds
+took 150, 173 and 238 lists, and caused new training. Prices now keep each list near its former share.
+
+| Rows replaced | 0 | 20% | 40% | 60% | 80% | 100% | 120% | 140% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Lists for unseen queries | 160 | 165 | 170 | 176 | 183 | 192 | 194 | 195 |
+| Recall | 0.909 | 0.910 | 0.911 | 0.912 | 0.913 | 0.913 | 0.914 | 0.914 |
+| Among all upserted rows | | 0.921 | 0.917 | 0.915 | 0.914 | 0.913 | 0.914 | 0.914 |
+
+No round trained again. Each took 115 to 138 µs for each vector, against 427 for the build, and half of that chose the copies.
+These runs precede the balanced space for inner products. Geometry still chooses the copies where the log has under 10 queries
+for each row, as at a small k or above about 50M rows.
+
+## New topics
+
+A uniform sample of the upserted rows can miss a small topic, and the check compared its recall only with that of other rows. A row now
+counts as part of a new topic if its 16 nearest neighbors in equal samples are all upserted. Such rows become queries whose results get
+copies at any price. Others are held out, and must reach the target among the upserted rows. The gain has not been measured;
+`compaction_benchmark --topic_rows` creates such a topic.
+
+## Written rows of another distribution
+
+The check above needs 3,600 upserted neighbors, covers one k, and does not run after new training. With 300 rows of unit variance
+added to 10,000 whose last 16 dimensions have a deviation of 0.02, all rows had a recall of 0.94 to 0.96 at k = 50 while the written ones did not.
+
+| Recall among the written rows | `ip` | `l2` | `l2`, `--retrain` |
+| --- | --- | --- | --- |
+| Before | 0.88 | 0.73 | 0.41 |
+| The gate raises the list counts | 0.94 | Still failing after 22 rounds | |
+| It also adds bits if the missed rows were in the lists that it read | 0.94 | 0.99 | 1.00 |
+
+I had expected routing to be the only cause. Under `l2` the codes misranked these rows, and the version ended with raw vectors
+and about 160 lists for each query. A version stores a sample of its written ids, so later rebuilds keep checking them.
+The gate acts only if they are missed significantly more often than other rows; otherwise a few written neighbors would raise
+every count by chance.

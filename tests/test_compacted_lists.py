@@ -31,9 +31,10 @@ def build_index(cluster, dataset, index):
     cluster.build(index, path, queries=dataset.learn_path, shards=2, **options)
 
 
-def rebuild_index(cluster, index):
+def rebuild_index(cluster, index, *options):
     """Returns whether the rebuild trained new lists."""
-    return any(stage["name"] == "train" for stage in cluster.run_json("rebuild", index)["stages"])
+    stages = cluster.run_json("rebuild", index, *options)["stages"]
+    return any(stage["name"] == "train" for stage in stages)
 
 
 def assert_live_ids(cluster, index, expected_ids):
@@ -93,3 +94,42 @@ def test_index_without_rows_is_compacted_and_accepts_upserts(cluster, dataset):
     assert_answers([7])
     rebuild_index(cluster, "emptied")
     assert_answers([7])
+
+
+def build_and_upsert(cluster, index, metric, vectors, base_count, logged_queries):
+    paths = [cluster.directory / f"{index}-{name}.npy" for name in ("rows", "queries")]
+    np.save(paths[0], vectors[:base_count])
+    np.save(paths[1], logged_queries)
+    cluster.build(
+        index, paths[0], metric, k_range="10:100", queries=paths[1], allow_unrelated_queries=True
+    )
+    cluster.connect().upsert(index, range(base_count, len(vectors)), vectors[base_count:])
+
+
+def measure_written_recall(cluster, index, metric, vectors, base_count, queries, k=50):
+    rows = vectors.astype(np.float64)
+    distances = -queries @ rows.T + (0 if metric == "ip" else (rows**2).sum(axis=1) / 2)
+    nearest = np.argpartition(distances, k, axis=1)[:, :k]
+    results = cluster.connect().search_batch(index, queries, k, timeout=60)
+    pairs = zip(nearest, results, strict=True)
+    is_found = np.array([np.isin(ids, result.ids) for ids, result in pairs])
+    assert is_found.mean() >= 0.9
+    assert (nearest >= base_count).sum() > 200
+    return is_found[nearest >= base_count].mean()
+
+
+@pytest.mark.parametrize("metric", ["ip", "l2"])
+@pytest.mark.parametrize("options", [(), ("--retrain",)], ids=["compaction", "retraining"])
+def test_written_rows_of_another_covariance_keep_the_target(cluster, metric, options):
+    index = f"covariance-{metric}-{len(options)}"
+    generator = np.random.default_rng(1)
+    vectors = generator.normal(size=(10_300, 32)).astype(np.float32)
+    vectors[:10_000, 16:] *= 0.02
+    queries = generator.normal(size=(2500, 32)).astype(np.float32)
+    build_and_upsert(cluster, index, metric, vectors, 10_000, queries[1000:])
+    rebuild_index(cluster, index, *options)
+    assert measure_written_recall(cluster, index, metric, vectors, 10_000, queries[:1000]) >= 0.9
+    # The rows remain written ones in a rebuild that has no upserts of its own.
+    cluster.connect().delete(index, [2**40])
+    rebuild_index(cluster, index)
+    assert measure_written_recall(cluster, index, metric, vectors, 10_000, queries[:1000]) >= 0.9

@@ -33,6 +33,10 @@ ABSL_FLAG(uint64_t, rows, 1'000'000, "The rows of the first version");
 ABSL_FLAG(uint64_t, upserts, 100'000, "The upserts of each round");
 ABSL_FLAG(uint64_t, rounds, 1, "");
 ABSL_FLAG(bool, insert, false, "Upsert new ids instead of replacing the oldest rows");
+ABSL_FLAG(uint64_t, topic_rows, 0,
+          "Each round moves this many of its upserts, and as many other rows as it has queries, "
+          "close to a random point. The latter replace the queries");
+ABSL_FLAG(double, topic_spread, 0.5, "The spread of that topic, relative to that of all rows");
 ABSL_FLAG(bool, retrain, false, "Train new lists in each round");
 ABSL_FLAG(uint64_t, threads, 4, "");
 
@@ -112,6 +116,14 @@ absl::StatusOr<LocalBuild> BuildFirstVersion(const pb::BuildSpec& spec, ObjectSt
   return build;
 }
 
+// The topic's center is a row with its components shuffled, so it has a typical norm.
+void MoveToTopic(std::span<const float> center_row, size_t round, std::span<float> row) {
+  std::vector<float> center(center_row.begin(), center_row.end());
+  std::ranges::shuffle(center, std::mt19937(round));
+  const auto spread = static_cast<float>(absl::GetFlag(FLAGS_topic_spread));
+  for (size_t i = 0; i < row.size(); ++i) row[i] = center[i] + spread * row[i];
+}
+
 absl::Status RunBenchmark() {
   const std::filesystem::path directory = absl::GetFlag(FLAGS_directory);
   const size_t row_count = absl::GetFlag(FLAGS_rows);
@@ -155,6 +167,9 @@ absl::Status RunBenchmark() {
         if (id == rows.row_count()) rows.ResizeRows(id + 1);
         std::ranges::copy(file.vectors.row(order[next_row]), rows.row(id).begin());
         upsert_rounds[id] = round;
+        if (end_row - next_row <= absl::GetFlag(FLAGS_topic_rows)) {
+          MoveToTopic(file.vectors.row(round), round, rows.row(id));
+        }
       }
       log.AppendRecord(MakeWriteRecord(pb::WRITE_KIND_UPSERT, ids, GatherRows(rows, ids)));
     }
@@ -164,7 +179,12 @@ absl::Status RunBenchmark() {
     spec.set_base_revision(log.revision());
     ASSIGN_OR_RETURN(build, RunLocalBuild(spec, *store, {absl::GetFlag(FLAGS_threads)}));
     RETURN_IF_ERROR(DeleteGarbage(run, build, *store));
-    RETURN_IF_ERROR(PrintResult(build, rows, upsert_rounds, queries.vectors, *store));
+    Matrix round_queries = queries.vectors;
+    for (size_t i = 0; i < round_queries.row_count() && absl::GetFlag(FLAGS_topic_rows) > 0; ++i) {
+      std::ranges::copy(file.vectors.row(order.rbegin()[i]), round_queries.row(i).begin());
+      MoveToTopic(file.vectors.row(round), round, round_queries.row(i));
+    }
+    RETURN_IF_ERROR(PrintResult(build, rows, upsert_rounds, round_queries, *store));
   }
   return DeleteGarbage(run, LocalBuild(), *store);
 }

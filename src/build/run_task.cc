@@ -7,6 +7,7 @@
 
 #include "build/audit/audit_tasks.h"
 #include "build/compaction/compaction_tasks.h"
+#include "build/compaction/routed_queries.h"
 #include "build/compaction/stand_in_queries.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/stages/id_index.h"
@@ -64,6 +65,8 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_WIDEN_CODEC, RunWidenCodecTask},
     {pb::TASK_BOUND_STAND_INS, RunBoundStandInsTask},
     {pb::TASK_READ_ENTRIES, RunReadEntriesTask},
+    {pb::TASK_ROUTE_QUERIES, RunRouteQueriesTask},
+    {pb::TASK_CHOOSE_LISTS, RunChooseListsTask},
     {pb::TASK_JOIN_ENTRIES, RunJoinEntriesTask},
     {pb::TASK_SEARCH_LIVE_ROWS, RunSearchLiveRowsTask},
     {pb::TASK_PROPOSE_ENTRIES, RunProposeEntriesTask},

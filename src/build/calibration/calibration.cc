@@ -333,7 +333,8 @@ absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, const Calibrat
 }
 
 absl::Status MeasureQuery(const pb::CalibrationState& state, const ProbeModel& model,
-                          size_t query_index, QueryEvaluator& evaluator, pb::QuerySample& sample) {
+                          size_t query_index, std::span<const uint64_t> written_ids,
+                          QueryEvaluator& evaluator, pb::QuerySample& sample) {
   const pb::RecallPromise& promise = state.report().promise();
   switch (state.round()) {
     case pb::CALIBRATION_ROUND_PILOT:
@@ -343,7 +344,7 @@ absl::Status MeasureQuery(const pb::CalibrationState& state, const ProbeModel& m
     case pb::CALIBRATION_ROUND_EXCLUSIONS:
       return MeasureExclusions(state, model, query_index, evaluator, sample);
     default:
-      return MeasureGateOutcomes(state, model, query_index, evaluator, sample);
+      return MeasureGateOutcomes(state, model, query_index, written_ids, evaluator, sample);
   }
 }
 
@@ -419,7 +420,8 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     }
     if (state.round() == pb::CALIBRATION_ROUND_FILTERS) continue;
     QueryEvaluator evaluator(searcher, query, queries.exact_neighbors[i]);
-    RETURN_IF_ERROR(MeasureQuery(state, model, queries.first_query + i, evaluator, sample));
+    RETURN_IF_ERROR(MeasureQuery(state, model, queries.first_query + i, queries.written_ids,
+                                 evaluator, sample));
   }
   return samples;
 }

@@ -55,6 +55,8 @@ struct CalibrationQueries {
   // The denylist, as in QuerySpec. Only for the gate round.
   size_t denied_count = 0;
   std::function<bool(uint64_t)> is_denied;
+  // Those of pb::WrittenIds. Only for the gate round.
+  std::span<const uint64_t> written_ids;
   // For each query. Only for the filter and gate rounds of an index with attributes.
   std::span<const std::vector<FilterCase>> filter_cases;
 };

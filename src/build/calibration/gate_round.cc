@@ -16,6 +16,7 @@
 #include "build/calibration/recall_curve.h"
 #include "build/calibration/recall_gate.h"
 #include "build/calibration/tier_limits.h"
+#include "build/calibration/written_rows_gate.h"
 #include "index/kernels/exact_search.h"
 #include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
@@ -33,6 +34,9 @@ constexpr std::array kRetryCountFactors = {1.05, 1.1, 1.2, 1.5, 2.0, 2.0};
 
 // A small k whose shortfall outlasts this many retries lacks precision, not lists.
 constexpr uint32_t kMaxCompactRetryCount = 2;
+
+// The gate raises the counts for the written rows until they reach this multiple.
+constexpr double kMaxWrittenCountFactor = 1024;
 
 // The standard error of fewer queries is too unreliable to refuse a k.
 constexpr size_t kMinBelowRangeSampleCount = 8;
@@ -77,21 +81,30 @@ void ScalePreciseCounts(double factor, pb::ProbeKnot& knot) {
   }
 }
 
-void RaiseKnots(const std::set<uint32_t>& indices, pb::CalibrationState& state) {
+// `factors` are by knot, and at least 1.
+void ScaleKnots(std::span<const double> factors, pb::ProbeModel& model) {
+  // The counts of a k in the precise tier may be interpolated between any of the knots.
+  double precise_factor = 1;
+  for (size_t index = 0; const pb::ProbeKnot& knot : model.knots()) {
+    if (knot.k() >= model.tier_limits().min_compact_k()) break;
+    precise_factor = std::max(precise_factor, factors[index++]);
+  }
   uint32_t min_group_count = 0;
-  for (uint32_t index = 0; pb::ProbeKnot& knot : *state.mutable_model()->mutable_knots()) {
-    if (indices.contains(index++)) ScaleCounts(kRetryCountFactors[state.gate_retry_count()], knot);
+  for (size_t index = 0; pb::ProbeKnot& knot : *model.mutable_knots()) {
+    const double factor = factors[index++];
+    if (factor > 1) ScaleCounts(factor, knot);
+    if (precise_factor > factor) ScalePreciseCounts(precise_factor / factor, knot);
     min_group_count = std::max(min_group_count, knot.group_count());
     knot.set_group_count(min_group_count);
   }
-  // The counts of a k in the precise tier may be interpolated between any of the knots.
-  pb::ProbeModel& model = *state.mutable_model();
-  if (!indices.empty() && model.knots(*indices.begin()).k() < model.tier_limits().min_compact_k()) {
-    for (uint32_t index = 0; pb::ProbeKnot& knot : *model.mutable_knots()) {
-      if (indices.contains(index++)) continue;
-      ScalePreciseCounts(kRetryCountFactors[state.gate_retry_count()], knot);
-    }
+}
+
+void RaiseKnots(const std::set<uint32_t>& indices, pb::CalibrationState& state) {
+  std::vector<double> factors(state.model().knots_size(), 1);
+  for (const uint32_t index : indices) {
+    factors[index] = kRetryCountFactors[state.gate_retry_count()];
   }
+  ScaleKnots(factors, *state.mutable_model());
   state.set_gate_retry_count(state.gate_retry_count() + 1);
 }
 
@@ -344,6 +357,44 @@ absl::StatusOr<bool> CheckDisplacedAnswers(Samples samples, pb::CalibrationState
   return has_any_shortfall;
 }
 
+// Returns whether the written rows need more lists, which it then adds, or OUT_OF_RANGE.
+absl::StatusOr<bool> RaiseCountsForWrittenRows(Samples samples, pb::CalibrationState& state) {
+  const std::vector<uint32_t> ks = GetGateKs(state.model());
+  std::vector<WrittenRecall> recalls(ks.size());
+  for (int i = 0; i < std::ssize(ks); ++i) {
+    recalls[i].overall_recall = ComputeWeightedRecall(CollectOutcomes(samples, i)).mean;
+    for (const pb::QuerySample* sample : samples) {
+      recalls[i].neighbor_count += sample->curves(i).written_neighbor_count();
+      recalls[i].miss_count += sample->curves(i).written_miss_count();
+      recalls[i].misranked_count += sample->curves(i).written_misranked_count();
+    }
+  }
+  const double target = state.report().promise().target();
+  const double total_factor = std::max(1.0, state.written_count_factor());
+  const std::vector<double> factors = ChooseWrittenCountFactors(target, total_factor, recalls);
+  for (size_t i = 0; i < ks.size(); ++i) {
+    const bool needs_bits = DoWrittenRowsNeedBits(target, recalls[i]);
+    if (!needs_bits && (factors[i] == 1 || total_factor < kMaxWrittenCountFactor)) continue;
+    return absl::OutOfRangeError(absl::StrFormat(
+        "the written rows have a recall of %.3f at k=%d, and %s for the target of %g",
+        1 - recalls[i].miss_count / recalls[i].neighbor_count, ks[i],
+        needs_bits ? "their codes are too coarse" : "no list count suffices", target));
+  }
+  const double max_factor = std::ranges::max(factors);
+  if (max_factor == 1) return false;
+  state.set_written_count_factor(total_factor * max_factor);
+  std::vector<double> knot_factors(state.model().knots_size(), 1);
+  for (size_t i = 0; i < ks.size(); ++i) {
+    std::set<uint32_t> indices;
+    AddKnotIndices(state.model(), ks[i], indices);
+    for (const uint32_t index : indices) {
+      knot_factors[index] = std::max(knot_factors[index], factors[i]);
+    }
+  }
+  ScaleKnots(knot_factors, *state.mutable_model());
+  return true;
+}
+
 }  // namespace
 
 void ScaleCounts(double factor, pb::ProbeKnot& knot) {
@@ -360,8 +411,8 @@ void ScaleCounts(double factor, pb::ProbeKnot& knot) {
 // one for each of GetKsBelowRange, and possibly those of MeasureExclusionsBelowRange. Each has at
 // most one point.
 absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeModel& model,
-                                 size_t query_index, QueryEvaluator& evaluator,
-                                 pb::QuerySample& sample) {
+                                 size_t query_index, std::span<const uint64_t> written_ids,
+                                 QueryEvaluator& evaluator, pb::QuerySample& sample) {
   const std::vector<uint32_t> ks = GetGateKs(model.proto());
   for (size_t i = 0; i <= ks.size(); ++i) sample.add_curves();
   // The largest k comes first, so that most lists are fetched in one batch.
@@ -372,6 +423,7 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
     curve.add_routing_bytes(GetThreadScannedCentroidBytes() - start_bytes);
     curve.set_denied_count(answer.excluded_count);
     AddOutcome(evaluator.ScoreAnswer(ks[i], answer), curve);
+    RETURN_IF_ERROR(MeasureWrittenNeighbors(ks[i], model, answer, written_ids, evaluator, curve));
   }
   for (const uint32_t k : GetKsBelowRange(model.proto())) {
     ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(k, model));
@@ -463,6 +515,8 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
     RaiseKnots(raised_knot_indices, state);
     return false;
   }
+  ASSIGN_OR_RETURN(const bool has_written_shortfall, RaiseCountsForWrittenRows(samples, state));
+  if (has_written_shortfall) return false;
   if (attempt.can_add_bits) {
     RETURN_IF_ERROR(
         CheckMissedRequest(attempt.missed_request, samples, std::ssize(ks) + 1, report));

@@ -14,8 +14,8 @@ namespace flashvec {
 
 // Appends the outcomes of one query to `sample`. `model` is that of `state`.
 absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeModel& model,
-                                 size_t query_index, QueryEvaluator& evaluator,
-                                 pb::QuerySample& sample);
+                                 size_t query_index, std::span<const uint64_t> written_ids,
+                                 QueryEvaluator& evaluator, pb::QuerySample& sample);
 
 // Returns true, and completes the report of `state`, if every measurement keeps the promise.
 // Returns false if one falls short within sampling noise, or only between knots, as happens when

@@ -78,6 +78,21 @@ std::vector<uint64_t> QueryEvaluator::ListNearestIds(size_t count) const {
   return ids;
 }
 
+std::vector<uint64_t> QueryEvaluator::ListRequiredIds(size_t count) const {
+  std::vector<ExactNeighbor> neighbors;
+  for (const ExactNeighbor& neighbor : exact_neighbors_) {
+    if (neighbors.size() > count) break;
+    if (neighbor.id != query_.own_id) neighbors.push_back(neighbor);
+  }
+  std::vector<uint64_t> ids;
+  for (const ExactNeighbor& neighbor : neighbors) {
+    // Without a later neighbor, the last one stands in for it.
+    if (GetTieLimit(neighbor.distance) >= neighbors.back().distance) break;
+    ids.push_back(neighbor.id);
+  }
+  return ids;
+}
+
 RecallScorer QueryEvaluator::CreateScorer(size_t max_k,
                                           const absl::flat_hash_set<uint64_t>& excluded_ids) const {
   const size_t count = std::min(exact_neighbors_.size(), max_k + excluded_ids.size() + 1);

@@ -68,6 +68,9 @@ class QueryEvaluator {
   // The ids of the first `count` exact neighbors.
   std::vector<uint64_t> ListNearestIds(size_t count) const;
 
+  // The same without those that are tied with a later one, which an answer may have instead.
+  std::vector<uint64_t> ListRequiredIds(size_t count) const;
+
   RecallScorer CreateScorer(size_t max_k, const absl::flat_hash_set<uint64_t>& excluded_ids) const;
 
  private:

@@ -7,8 +7,10 @@
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/compaction/base_version.h"
+#include "build/compaction/routed_queries.h"
 #include "build/compaction/stand_in_queries.h"
 #include "build/planning/build_layout.h"
+#include "build/planning/key_division.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
 #include "build/stages/exact_neighbors.h"
@@ -16,14 +18,16 @@
 #include "build/stages/merge_writes.h"
 #include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
 #include "build/verification/multiset_digest.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-// Earlier formats lack a part of what a compaction reuses, or have another kind of probe model.
-constexpr uint32_t kMinFormatVersion = 4;
+constexpr size_t kRoutedQueriesPerTask = 4096;
+// Every task that chooses lists reads all routed queries.
+constexpr uint64_t kMinUpsertsPerTask = 16'384;
 // The first of the gate's queries also determine one factor for all list counts.
 constexpr size_t kScalingQueryCount = 3 * kCalibrationBlockSize;
 
@@ -76,8 +80,8 @@ class CompactionPlanner {
     }
     const bool has_queries = base_.has_query_sample() ||
                              base_.recall_report().query_source() == pb::QUERY_SOURCE_BASE_VECTORS;
-    if (base_.format_version() < kMinFormatVersion || !has_queries) {
-      return PlanRetraining("the version lacks its calibration queries");
+    if (!base_.has_partition_tree() || !has_queries) {
+      return PlanRetraining("the version lacks its partition tree or its calibration queries");
     }
     // The probe model has no list count for a k above its number of rows.
     const uint64_t max_k = std::min<uint64_t>(live_count_, base_.promise().max_k());
@@ -149,10 +153,23 @@ class CompactionPlanner {
       pb::TaskInput& task = stage.AddTask(pb::TASK_BOUND_STAND_INS);
       UseStandInQueries(GetListTraining(base_).recall().k(), task);
       AddBlobs(scan->blobs.Find(pb::BLOB_CORE_SAMPLE), task);
-      uint64_t row_count = 0;
-      for (const pb::Blob& segment : merge_.blobs.Find(pb::BLOB_UPSERTED_ROWS)) {
-        if (row_count < kStandInsPerKind) AddBlob(segment, task);
-        row_count += segment.record_count();
+      ReserveManifestMemory(task);
+      for (const pb::BlobKind kind : {pb::BLOB_UPSERTED_ROWS, pb::BLOB_RETAINED_ROWS}) {
+        uint64_t row_count = 0;
+        for (uint32_t bucket = 0;
+             bucket < history_.layout().merge_bucket_count() && row_count < kTopicSampleSize;
+             ++bucket) {
+          AddBlobs(merge_.blobs.Find(kind, bucket), task);
+          row_count += SumRecordCounts(merge_.blobs.Find(kind, bucket));
+        }
+      }
+      const size_t query_count = CountDemandQueries(base_);
+      for (size_t query = 0; query < query_count; query += kRoutedQueriesPerTask) {
+        pb::TaskInput& route_task = stage.AddTask(pb::TASK_ROUTE_QUERIES);
+        ReserveManifestMemory(route_task);
+        route_task.set_first_key(query);
+        route_task.set_key_count(std::min(kRoutedQueriesPerTask, query_count - query));
+        AddBlobs(scan->blobs.Find(pb::BLOB_CORE_SAMPLE), route_task);
       }
     }
     stage.AddKeyedTasks(pb::TASK_READ_ENTRIES, base_.partitions_size(),
@@ -162,34 +179,57 @@ class CompactionPlanner {
 
   absl::StatusOr<StagePlan> PlanAssign(const StageOutput& entries) {
     StageBuilder stage(history_, pb::STAGE_ASSIGN);
+    if (upserted_count_ > 0) AddChooseListsTasks(entries, stage);
     stage.AddKeyedTasks(pb::TASK_JOIN_ENTRIES, history_.layout().merge_bucket_count(),
                         [&](pb::TaskInput& task) {
-                          ReserveManifestMemory(task);
                           AddKeyedBlobs(entries.blobs, pb::BLOB_LIST_ENTRIES, task);
                           AddKeyedBlobs(merge_.blobs, pb::BLOB_RETAINED_ROWS, task);
-                          AddKeyedBlobs(merge_.blobs, pb::BLOB_UPSERTED_ROWS, task);
                         });
+    RETURN_IF_ERROR(AddExactSearchTasks(/*uses_stand_ins=*/false, stage));
+    return stage.Finish();
+  }
+
+  void AddChooseListsTasks(const StageOutput& entries, StageBuilder& stage) const {
+    const uint64_t bucket_count = history_.layout().merge_bucket_count();
+    const uint64_t buckets_per_task =
+        std::max(DivideRoundingUp(kMinUpsertsPerTask * bucket_count, upserted_count_),
+                 DivideRoundingUp(bucket_count, GetMaxKeyedTaskCount(live_count_)));
+    for (uint64_t bucket = 0; bucket < bucket_count; bucket += buckets_per_task) {
+      pb::TaskInput& task = stage.AddTask(pb::TASK_CHOOSE_LISTS);
+      ReserveManifestMemory(task);
+      task.set_first_key(bucket);
+      task.set_key_count(std::min(buckets_per_task, bucket_count - bucket));
+      AddKeyedBlobs(merge_.blobs, pb::BLOB_UPSERTED_ROWS, task);
+      AddBlobs(entries.blobs.Find(pb::BLOB_ROUTED_QUERIES), task);
+    }
+  }
+
+  // Adds tasks that find the exact neighbors of the gate's queries or of the stand-ins, among all
+  // rows and among the upserted ones.
+  absl::Status AddExactSearchTasks(bool uses_stand_ins, StageBuilder& stage) {
+    ASSIGN_OR_RETURN(const StageOutput* entries, history_.GetOutput(pb::STAGE_READ_ENTRIES));
     ASSIGN_OR_RETURN(const pb::Snapshot live_rows, DescribeMergedRows(history_));
     ASSIGN_OR_RETURN(const auto upserted_rows,
                      DescribeMergedRows(history_, {pb::BLOB_UPSERTED_ROWS}));
     for (const pb::BlobKind kind :
-         {pb::BLOB_NEIGHBORS, pb::BLOB_UPSERTED_NEIGHBORS, pb::BLOB_STAND_IN_NEIGHBORS}) {
+         {uses_stand_ins ? pb::BLOB_STAND_IN_NEIGHBORS : pb::BLOB_NEIGHBORS,
+          pb::BLOB_UPSERTED_NEIGHBORS}) {
       if (kind != pb::BLOB_NEIGHBORS && upserted_count_ == 0) break;
       const pb::Snapshot& rows = kind == pb::BLOB_UPSERTED_NEIGHBORS ? upserted_rows : live_rows;
       for (pb::Snapshot& part : SplitSnapshot(rows, GetInputTaskRowCount(live_count_))) {
         pb::TaskInput& task = stage.AddTask(pb::TASK_SEARCH_LIVE_ROWS);
         *task.mutable_snapshot() = std::move(part);
         task.set_neighbor_kind(kind);
-        if (kind == pb::BLOB_STAND_IN_NEIGHBORS) {
-          AddStandInQueries(entries, task);
+        if (uses_stand_ins) {
+          AddStandInQueries(*entries, task);
           continue;
         }
         task.set_first_key(GetFirstQueryOfBlock(GetGateQueries().begin));
         task.set_key_count(GetGateQueries().end - task.first_key());
-        AddKeyedBlobs(entries.blobs, pb::BLOB_QUERY_BLOCK, task);
+        AddKeyedBlobs(entries->blobs, pb::BLOB_QUERY_BLOCK, task);
       }
     }
-    return stage.Finish();
+    return absl::OkStatus();
   }
 
   void AddStandInQueries(const StageOutput& entries, pb::TaskInput& task) const {
@@ -202,6 +242,7 @@ class CompactionPlanner {
     RETURN_IF_ERROR(AddPartitionTasks(pb::TASK_PROPOSE_ENTRIES, stage, [&](pb::TaskInput& task) {
       AddKeyedBlobs(assign.blobs, pb::BLOB_VECTORS, task);
     }));
+    RETURN_IF_ERROR(AddExactSearchTasks(/*uses_stand_ins=*/true, stage));
     return stage.Finish();
   }
 
@@ -270,6 +311,7 @@ class CompactionPlanner {
     ASSIGN_OR_RETURN(const StageOutput* entries, history_.GetOutput(pb::STAGE_READ_ENTRIES));
     ASSIGN_OR_RETURN(const StageOutput* assign, history_.GetOutput(pb::STAGE_ASSIGN));
     ASSIGN_OR_RETURN(const StageOutput* verify, history_.GetOutput(pb::STAGE_VERIFY));
+    ASSIGN_OR_RETURN(const StageOutput* store_rows, history_.GetOutput(pb::STAGE_STORE_ROWS));
     const pb::BuildLayout& layout = history_.layout();
     StageBuilder stage(history_, pb::STAGE_MEASURE);
     const auto add_tasks = [&](pb::TaskKind kind, pb::BlobKind neighbor_kind, QueryRange queries) {
@@ -282,13 +324,14 @@ class CompactionPlanner {
         *task.mutable_manifest() = manifest;
         AddBlob(state, task);
         const uint32_t key = GetNeighborKey(layout, query);
-        AddBlobs(assign->blobs.Find(neighbor_kind, key), task);
+        const StageOutput* search = neighbor_kind == pb::BLOB_NEIGHBORS ? assign : store_rows;
+        AddBlobs(search->blobs.Find(neighbor_kind, key), task);
+        AddBlobs(search->blobs.Find(pb::BLOB_UPSERTED_NEIGHBORS, key), task);
         if (neighbor_kind == pb::BLOB_STAND_IN_NEIGHBORS) {
           AddStandInQueries(*entries, task);
           continue;
         }
         AddBlobs(entries->blobs.Find(pb::BLOB_QUERY_BLOCK, GetFirstQueryOfBlock(query)), task);
-        AddBlobs(assign->blobs.Find(pb::BLOB_UPSERTED_NEIGHBORS, key), task);
       }
     };
     const QueryRange gate = GetGateQueries();
@@ -296,12 +339,12 @@ class CompactionPlanner {
       add_tasks(pb::TASK_MEASURE, pb::BLOB_NEIGHBORS, gate);
       return stage.Finish();
     }
-    AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
+    AddVerifyMetadataTask(*verify, stage);
     RETURN_IF_ERROR(AddVerifyIdBucketsTasks(history_, stage));
     add_tasks(pb::TASK_MEASURE_COUNTS, pb::BLOB_NEIGHBORS,
               {gate.begin, std::min(gate.end, gate.begin + kScalingQueryCount)});
     if (upserted_count_ > 0) {
-      add_tasks(pb::TASK_MEASURE_COUNTS, pb::BLOB_STAND_IN_NEIGHBORS, {0, 2 * kStandInsPerKind});
+      add_tasks(pb::TASK_MEASURE_COUNTS, pb::BLOB_STAND_IN_NEIGHBORS, {0, kStandInCount});
     }
     return stage.Finish();
   }

@@ -14,10 +14,15 @@ absl::Status RunPinCompactionTask(TaskContext& context);
 absl::Status RunWidenCodecTask(TaskContext& context);
 
 // list_entries.cc. The first sends the entries of each list to the buckets of their ids. The second
-// sends each live row to its partition, with its entries. The third stores the rows, chooses lists
-// for the upserted ones, and proposes every entry.
+// sends each retained row to its partition, with its entries.
 absl::Status RunReadEntriesTask(TaskContext& context);
 absl::Status RunJoinEntriesTask(TaskContext& context);
+
+// upserted_rows.cc: sends each upserted row to its partition, with the copies that queries need.
+absl::Status RunChooseListsTask(TaskContext& context);
+
+// propose_entries.cc: stores the rows, completes the entries of the upserted ones, and proposes
+// every entry.
 absl::Status RunProposeEntriesTask(TaskContext& context);
 
 // repack.cc: encodes the lists again, and updates the primary counts of the routing data.

@@ -54,30 +54,21 @@ absl::StatusOr<ListChooser> ListChooser::Create(ObjectStore& store,
   return ListChooser(store, manifest, std::move(router), cache_bytes / 2);
 }
 
-absl::StatusOr<uint32_t> ListChooser::ChoosePartition(std::span<const float> vector) {
-  std::vector<ScoredGroup> groups;
-  router_->router().FindGroups(vector, /*group_count=*/1, /*min_primary_count=*/0, groups);
-  RETURN_IF_ERROR(router_->status());
-  return groups[0].id.partition;
+absl::StatusOr<std::span<const GroupBlock>> ListChooser::GetGroups(uint32_t partition) {
+  LimitCache();
+  ASSIGN_OR_RETURN(const Partition* loaded, LoadPartition(partition));
+  return std::span(loaded->groups);
 }
 
-absl::StatusOr<std::vector<ScoredList>> ListChooser::RankLists(std::span<const float> vector,
-                                                               uint32_t partition) {
-  ASSIGN_OR_RETURN(const Partition* loaded, LoadPartition(partition));
-  std::vector<const GroupBlock*> blocks;
-  blocks.reserve(loaded->groups.size());
-  for (const GroupBlock& block : loaded->groups) blocks.push_back(&block);
-  std::vector<ScoredList> lists;
-  ScoreGroups(manifest_.metric(), vector, blocks, CountLists(loaded->groups), lists);
-  return lists;
+void ListChooser::LimitCache() {
+  if (centroid_bytes_ <= cache_bytes_) return;
+  partitions_.clear();
+  centroid_bytes_ = 0;
 }
 
 absl::StatusOr<std::vector<EntryProposal>> ListChooser::ProposeCopies(
     std::span<const float> vector) {
-  if (centroid_bytes_ > cache_bytes_) {
-    partitions_.clear();
-    centroid_bytes_ = 0;
-  }
+  LimitCache();
   std::vector<ScoredGroup> groups;
   router_->router().FindGroups(vector, kCandidateGroupCount, /*min_primary_count=*/0, groups);
   RETURN_IF_ERROR(router_->status());

@@ -1,4 +1,4 @@
-// Chooses lists for a row that they were not trained on; see journal/compaction.md.
+// Chooses the copies of an upserted row by geometry alone; see journal/compaction.md.
 #pragma once
 
 #include <cstdint>
@@ -34,12 +34,8 @@ class ListChooser {
   static absl::StatusOr<ListChooser> Create(ObjectStore& store, const pb::VersionManifest& manifest,
                                             size_t cache_bytes);
 
-  // Returns a partition that has lists.
-  absl::StatusOr<uint32_t> ChoosePartition(std::span<const float> vector);
-
-  // Returns all routed lists of `partition`, best first.
-  absl::StatusOr<std::vector<ScoredList>> RankLists(std::span<const float> vector,
-                                                    uint32_t partition);
+  // Returns the routed groups of `partition`, which are valid until the next call.
+  absl::StatusOr<std::span<const GroupBlock>> GetGroups(uint32_t partition);
 
   // Returns copies with `row` 0, by descending utility. That is at least 1 for the copies that the
   // row needs, and is negative for those that only fill free room.
@@ -55,6 +51,7 @@ class ListChooser {
               std::unique_ptr<PagedRouter> router, size_t cache_bytes)
       : store_(store), manifest_(manifest), router_(std::move(router)), cache_bytes_(cache_bytes) {}
 
+  void LimitCache();
   absl::StatusOr<const Partition*> LoadPartition(uint32_t index);
   // Returns the unit vector from `vector` toward each of `lists`, whose partitions are loaded.
   Matrix ComputeDirections(std::span<const float> vector, std::span<const ScoredList> lists) const;

@@ -30,6 +30,9 @@ constexpr double kMaxReadGrowth = 1.25;
 constexpr std::array kCountFactors = {1.0, 1.1, 1.25};
 // The gate raises the counts by about 15% in this many attempts, and by far more in later ones.
 constexpr uint32_t kMaxGateRetryCount = 2;
+// New lists serve a few unusual rows no better than the copies of a compaction, so the gate may
+// raise the counts further for the written rows.
+constexpr double kMaxWrittenCountFactor = 8;
 // Fewer upserted rows among the exact neighbors leave a standard error above 0.005.
 constexpr uint64_t kMinUpsertedNeighborCount = 3600;
 
@@ -97,20 +100,27 @@ absl::StatusOr<StepAnswers> CollectAnswers(std::span<const pb::ScaledRecalls> pa
   return answers;
 }
 
-// Returns the least excess of a recall over its goal.
-double ComputeRecallSurplus(const StepAnswers& sample, std::span<const SearchOutcome> stand_ins,
+// Returns the least excess of a recall over its goal. `stand_ins` are by kind.
+double ComputeRecallSurplus(const StepAnswers& sample, std::span<const StepAnswers> stand_ins,
                             double trained_recall, double target) {
   // The trained recall has a margin for the hardest kinds of query. The target has none.
   const MeanRecall recall = ComputeWeightedRecall(sample.outcomes);
   double surplus = recall.mean + recall.standard_error - trained_recall;
-  if (sample.upserted_neighbor_count >= kMinUpsertedNeighborCount) {
-    const double upserted_recall = sample.upserted_found_count / sample.upserted_neighbor_count;
-    surplus = std::min(surplus, upserted_recall - 2 * recall.standard_error - target);
-  }
+  const auto require_upserted_recall = [&](const StepAnswers& answers,
+                                           uint64_t min_neighbor_count) {
+    if (answers.upserted_neighbor_count < static_cast<double>(min_neighbor_count)) return;
+    const double upserted_recall = answers.upserted_found_count / answers.upserted_neighbor_count;
+    // Misses among the other rows say nothing about a recall near 1.
+    const double margin =
+        std::min(2 * ComputeWeightedRecall(answers.outcomes).standard_error, 1 - upserted_recall);
+    surplus = std::min(surplus, upserted_recall - margin - target);
+  };
+  require_upserted_recall(sample, kMinUpsertedNeighborCount);
   if (stand_ins.empty()) return surplus;
+  require_upserted_recall(stand_ins[2], 1);
   // Rows may be harder queries than those of the sample, wherever they are.
-  const MeanRecall upserted = ComputeWeightedRecall(stand_ins.first(stand_ins.size() / 2));
-  const MeanRecall retained = ComputeWeightedRecall(stand_ins.last(stand_ins.size() / 2));
+  const MeanRecall upserted = ComputeWeightedRecall(stand_ins[0].outcomes);
+  const MeanRecall retained = ComputeWeightedRecall(stand_ins[1].outcomes);
   const double goal = std::min(target, retained.mean - retained.standard_error);
   return std::min(surplus, upserted.mean + 2 * upserted.standard_error - goal);
 }
@@ -153,6 +163,7 @@ absl::Status RunMeasureCountsTask(TaskContext& context) {
     RETURN_IF_ERROR(context.CheckCancelled());
     const auto row = static_cast<int>(offset + index);
     const float weight = block.weights().empty() ? 1 : block.weights(row);
+    if (weight == 0) continue;
     QuerySpec query{.vector = ViewFloatMatrix(block.vectors()).row(row),
                     .k = manifest.list_training().recall().k(),
                     .denied_count = denylist.size(),
@@ -182,8 +193,13 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
   double previous_list_count = 0;
   for (int index = 0; index < std::ssize(kCountFactors); ++index) {
     ASSIGN_OR_RETURN(const StepAnswers sample, CollectAnswers(parts, index));
-    ASSIGN_OR_RETURN(const StepAnswers stand_ins, CollectAnswers(stand_in_parts, index));
-    const double surplus = ComputeRecallSurplus(sample, stand_ins.outcomes, trained.recall_mean(),
+    std::vector<StepAnswers> stand_ins;
+    const size_t parts_per_kind = stand_in_parts.size() * kStandInsPerKind / kStandInCount;
+    for (auto rest = std::span(stand_in_parts); parts_per_kind > 0 && rest.size() >= parts_per_kind;
+         rest = rest.subspan(parts_per_kind)) {
+      ASSIGN_OR_RETURN(stand_ins.emplace_back(), CollectAnswers(rest.first(parts_per_kind), index));
+    }
+    const double surplus = ComputeRecallSurplus(sample, stand_ins, trained.recall_mean(),
                                                 context.spec().promise().target());
     if (surplus < 0) {
       previous_surplus = surplus;
@@ -211,9 +227,14 @@ absl::Status RunCheckRecallTask(TaskContext& context) {
                    context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
   RETURN_IF_ERROR(ValidateRoundSamples(state, samples));
   const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationRound(state, samples);
-  if (next.ok() && next->gate_retry_count() <= kMaxGateRetryCount) {
-    ASSIGN_OR_RETURN(const auto training,
-                     context.ReadMessage<pb::ListTraining>(pb::BLOB_LIST_TRAINING));
+  if (next.ok() && next->gate_retry_count() <= kMaxGateRetryCount &&
+      next->written_count_factor() <= kMaxWrittenCountFactor) {
+    ASSIGN_OR_RETURN(auto training, context.ReadMessage<pb::ListTraining>(pb::BLOB_LIST_TRAINING));
+    if (next->round() == pb::CALIBRATION_ROUND_DONE && next->written_count_factor() > 1) {
+      // New lists would need these reads too, so they must not cause the next compaction to train.
+      pb::RecallAtK& trained = *training.mutable_recall();
+      trained.set_reads_mean(trained.reads_mean() * next->written_count_factor());
+    }
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
     return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, *next);
   }

@@ -1,18 +1,63 @@
 #include "build/compaction/stand_in_queries.h"
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
 #include "build/compaction/base_version.h"
+#include "build/compaction/routed_queries.h"
 #include "build/space/row_sample.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/task/float_matrix.h"
+#include "index/kernels/exact_search.h"
+#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+constexpr size_t kMaxTestedRowCount = 4096;
+// In samples of equal size, this many nearest rows are upserted by chance once in 65,536 cases.
+constexpr size_t kTopicNeighborCount = 16;
+// At most one in this many rows of the new topics is held out for the recall check.
+constexpr size_t kTopicRowsPerStandIn = 4;
+constexpr size_t kMaxSampleValueCount = 8 << 20;
+
+// Returns rows of `kind` in random order.
+absl::StatusOr<VectorBatch> SampleRows(const TaskContext& context, pb::BlobKind kind,
+                                       size_t max_count) {
+  VectorBatch rows{Matrix(0, context.layout().dimension())};
+  for (uint32_t bucket = 0;
+       bucket < context.layout().merge_bucket_count() && rows.ids.size() < max_count; ++bucket) {
+    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(kind, bucket));
+    for (size_t row = 0; row < records.ids.size() && rows.ids.size() < max_count; ++row) {
+      rows.vectors.AppendRow(records.vectors.row(row));
+      rows.ids.push_back(records.ids[row]);
+    }
+  }
+  return rows;
+}
+
+std::vector<uint32_t> FindNewTopicRows(MatrixView upserted, MatrixView retained) {
+  const MatrixView tested =
+      upserted.SliceRows(0, std::min(upserted.row_count(), kMaxTestedRowCount));
+  // The first is the row itself.
+  const GroundTruth near_upserted = SearchExactly(kL2, upserted, tested, kTopicNeighborCount + 1);
+  const GroundTruth near_retained = SearchExactly(kL2, retained, tested, 1);
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < tested.row_count(); ++row) {
+    if (near_upserted[row].size() > kTopicNeighborCount &&
+        near_upserted[row].back().distance < near_retained[row][0].distance) {
+      rows.push_back(row);
+    }
+  }
+  return rows;
+}
+
+}  // namespace
 
 void UseStandInQueries(uint32_t k, pb::TaskInput& task) {
-  task.mutable_layout()->set_query_count(2 * kStandInsPerKind);
+  task.mutable_layout()->set_query_count(kStandInCount);
   pb::BuildSpec& spec = *task.mutable_spec();
   spec.clear_denylist();
   // One more neighbor shows whether the last result is tied.
@@ -21,35 +66,46 @@ void UseStandInQueries(uint32_t k, pb::TaskInput& task) {
 }
 
 absl::Status RunBoundStandInsTask(TaskContext& context) {
-  const VectorFormat format = context.GetVectorFormat();
-  VectorBatch upserted{Matrix(0, format.dimension())};
-  std::vector<float> vector(format.dimension());
-  RETURN_IF_ERROR(
-      context.ReadRecords(context.blobs().Find(pb::BLOB_UPSERTED_ROWS), [&](Record record) {
-        ASSIGN_OR_RETURN(upserted.ids.emplace_back(), format.Consume(record.payload, vector));
-        upserted.vectors.AppendRow(vector);
-        return absl::OkStatus();
-      }));
+  const size_t sample_size =
+      std::min(kTopicSampleSize, kMaxSampleValueCount / context.layout().dimension());
+  ASSIGN_OR_RETURN(const auto upserted, SampleRows(context, pb::BLOB_UPSERTED_ROWS, sample_size));
+  ASSIGN_OR_RETURN(const auto retained,
+                   SampleRows(context, pb::BLOB_RETAINED_ROWS, upserted.ids.size()));
   ASSIGN_OR_RETURN(const BaseVersion base, ReadBaseVersion(context));
   pb::RowSample base_rows;
   RETURN_IF_ERROR(ReadMessage(context.store(), base.manifest.row_sample(), base_rows));
   RETURN_IF_ERROR(
-      RequireConsistentMessage(base_rows, !base_rows.ids().empty() && !upserted.ids.empty()));
+      RequireConsistentMessage(base_rows, !base_rows.ids().empty() && !retained.ids.empty()));
 
   pb::QueryBlock block;
-  Matrix queries(0, format.dimension());
-  const auto add_queries = [&](MatrixView rows, std::span<const uint64_t> ids) {
+  Matrix queries(0, context.layout().dimension());
+  const auto add_queries = [&](MatrixView rows, std::span<const uint64_t> ids, float weight) {
     for (size_t query = 0; query < kStandInsPerKind; ++query) {
       const size_t row = query * ids.size() / kStandInsPerKind;
       queries.AppendRow(rows.row(row));
       block.add_own_ids(ids[row]);
+      block.add_weights(weight);
     }
   };
-  add_queries(upserted.vectors, upserted.ids);
-  add_queries(ViewRows(base_rows), base_rows.ids());
+  add_queries(upserted.vectors, upserted.ids, 1);
+  add_queries(ViewRows(base_rows), base_rows.ids(), 1);
+  std::vector<uint32_t> topic_rows = FindNewTopicRows(upserted.vectors, retained.vectors);
+  VectorBatch held_out{Matrix(0, queries.dimension())};
+  for (size_t count = std::min(kStandInsPerKind, topic_rows.size() / kTopicRowsPerStandIn);
+       count > 0; --count) {
+    held_out.vectors.AppendRow(upserted.vectors.row(topic_rows.back()));
+    held_out.ids.push_back(upserted.ids[topic_rows.back()]);
+    topic_rows.pop_back();
+  }
+  held_out.ids.empty() ? add_queries(upserted.vectors, upserted.ids, 0)
+                       : add_queries(held_out.vectors, held_out.ids, 1);
   *block.mutable_vectors() = ToFloatMatrix(queries);
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   RETURN_IF_ERROR(BoundQueries(context, sample, block));
+  std::string routes;
+  RETURN_IF_ERROR(AppendRoutedQueries(context, base.manifest, sample.vectors,
+                                      GatherRows(upserted.vectors, topic_rows), routes));
+  RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_ROUTED_QUERIES, kStandInBlockKey, routes));
   return context.WriteMessage(pb::BLOB_QUERY_BLOCK, kStandInBlockKey, block);
 }
 

@@ -15,6 +15,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
+#include "build/writes/written_ids.h"
 #include "index/codec_selection/codec_selection.h"
 #include "index/encoding/distance_resolution.h"
 #include "storage/objects/store_index_source.h"
@@ -70,6 +71,11 @@ absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context
       SubtractOriginDistance(manifest.codec(), query, filter_case.exact_neighbors);
     }
   }
+  std::vector<uint64_t> written_ids;
+  if (state.round() == pb::CALIBRATION_ROUND_GATE) {
+    ASSIGN_OR_RETURN(written_ids, ReadWrittenIds(context.store(), manifest));
+  }
+  queries.written_ids = written_ids;
   queries.exact_neighbors = exact_neighbors;
   queries.filter_cases = filter_cases;
   LocalSearcher searcher = source->CreateSearcher();

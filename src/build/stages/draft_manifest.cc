@@ -12,6 +12,7 @@
 #include "build/task/stored_rows.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
+#include "build/writes/written_ids.h"
 #include "index/routing/shard_map.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -109,6 +110,8 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
   ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(),
                    reader.FindObjectRef(verify->blobs, pb::BLOB_PARTITION_GRAPH));
+  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  *manifest.mutable_partition_tree() = reader.GetObjectRef(tree.blob);
   return manifest;
 }
 
@@ -175,6 +178,7 @@ absl::Status SetVerifiedLists(BuildHistory& history, const pb::Snapshot& input,
   manifest.clear_partitions();
   manifest.clear_stored_rows();
   RETURN_IF_ERROR(AddPartitions(history, manifest));
+  RETURN_IF_ERROR(SetWrittenIds(history, manifest));
   RETURN_IF_ERROR(AddStoredRows(history, input, *manifest.mutable_stored_rows()));
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(*manifest.mutable_codec(), reader.ReadMessage<pb::Codec>(codec));

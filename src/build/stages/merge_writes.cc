@@ -19,6 +19,7 @@
 #include "build/task/task_limits.h"
 #include "build/verification/multiset_digest.h"
 #include "build/writes/write_overlay.h"
+#include "build/writes/written_ids.h"
 #include "index/attributes/key_conversion.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -209,7 +210,9 @@ absl::StatusOr<VectorBatch> DecodeRoutedRows(const TaskContext& context, std::st
   return rows;
 }
 
-absl::Status MergeBucket(TaskContext& context, uint32_t bucket) {
+// `base_written_ids` are the result of ReadWrittenIds for the rebuilt version.
+absl::Status MergeBucket(TaskContext& context, uint32_t bucket,
+                         std::span<const uint64_t> base_written_ids) {
   ASSIGN_OR_RETURN(WriteOverlay overlay, ReadBucketWrites(context, bucket));
   ShuffleWriter retained_rows(context, pb::BLOB_RETAINED_ROWS);
   InputRowById input_row_by_id;
@@ -224,6 +227,12 @@ absl::Status MergeBucket(TaskContext& context, uint32_t bucket) {
   RETURN_IF_ERROR(
       context.ReadBlobs(context.blobs().Find(pb::BLOB_ROUTED_ROWS, bucket), merge_segment));
   RETURN_IF_ERROR(retained_rows.Flush());
+  std::vector<uint64_t> written_ids = overlay.GetUpsertedIds();
+  for (const uint64_t id : base_written_ids) {
+    if (input_row_by_id.contains(id) && !overlay.IsHidden(id)) written_ids.push_back(id);
+  }
+  written_ids = SampleWrittenIds(std::move(written_ids), context.layout().merge_bucket_count());
+  context.summary().mutable_written_ids()->Add(written_ids.begin(), written_ids.end());
   ShuffleWriter upserted_rows(context, pb::BLOB_UPSERTED_ROWS);
   RETURN_IF_ERROR(WriteLiveRows(overlay.GetUpsertedRows(), bucket, upserted_rows, context));
   return upserted_rows.Flush();
@@ -404,7 +413,14 @@ absl::StatusOr<StagePlan> PlanMergeWritesStage(BuildHistory& history) {
 absl::Status RunMergeWritesTask(TaskContext& context) {
   *context.summary().mutable_layout() = context.layout();
   *context.summary().mutable_merged_rows() = context.input().snapshot();
-  return context.ForEachKey([&](uint32_t bucket) { return MergeBucket(context, bucket); });
+  std::vector<uint64_t> written_ids;
+  if (context.spec().has_rebuilt_manifest()) {
+    ASSIGN_OR_RETURN(const auto base,
+                     ReadManifest(context.store(), context.spec().rebuilt_manifest()));
+    ASSIGN_OR_RETURN(written_ids, ReadWrittenIds(context.store(), base));
+  }
+  return context.ForEachKey(
+      [&](uint32_t bucket) { return MergeBucket(context, bucket, written_ids); });
 }
 
 absl::StatusOr<pb::MultisetDigest> GetMergedRowDigest(BuildHistory& history) {

@@ -73,6 +73,9 @@ absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history);
 absl::Status RunVerifyTask(TaskContext& context);
 absl::Status RunBuildRouterTask(TaskContext& context);
 absl::Status RunJoinGraphTask(TaskContext& context);
+// Adds a task that reads the router and the other small outputs of `verify` back.
+pb::TaskInput& AddVerifyMetadataTask(const StageOutput& verify, StageBuilder& stage);
+
 // For the next stage, whose own task occupies one worker: tasks that read the router, the partition
 // graph and the stored rows back.
 absl::Status AddRemainingVerifyTasks(BuildHistory& history, StageBuilder& stage);

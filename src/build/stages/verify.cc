@@ -87,10 +87,19 @@ absl::Status RunJoinGraphTask(TaskContext& context) {
   });
 }
 
+pb::TaskInput& AddVerifyMetadataTask(const StageOutput& verify, StageBuilder& stage) {
+  pb::TaskInput& task = stage.AddTask(pb::TASK_VERIFY_METADATA);
+  for (const pb::Blob& blob : verify.blobs.GetAll()) {
+    // These are as large as the input, and AddVerifyIdBucketsTasks divides them among many tasks.
+    if (blob.kind() != pb::BLOB_ID_PAGES) AddBlob(blob, task);
+  }
+  return task;
+}
+
 absl::Status AddRemainingVerifyTasks(BuildHistory& history, StageBuilder& stage) {
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
-  AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  AddBlob(tree.blob, AddVerifyMetadataTask(*verify, stage));
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   stage.AddKeyedTasks(pb::TASK_VERIFY_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
     AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);

@@ -6,8 +6,10 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "index/attributes/attribute_dictionary.h"
 #include "index/encoding/list_format.h"
 #include "index/query/probe_model.h"
+#include "index/routing/group_block.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 
@@ -17,6 +19,22 @@ namespace {
 void ClearLocation(pb::ObjectRef& ref) {
   ref.clear_key();
   ref.clear_offset();
+}
+
+// An attribute's group of value lists has one list even if no row of the partition has a value that
+// needs it. Returns the indices of the lists that are alone in such a group.
+std::vector<uint32_t> FindPlaceholderLists(ObjectStore& store, const pb::VersionManifest& manifest,
+                                           uint32_t partition) {
+  std::vector<std::string> blocks = ReadGroupBlocks(store, manifest, partition).value();
+  std::vector<uint32_t> indices;
+  if (blocks.empty()) return indices;
+  if (manifest.codec().has_precise_list_encoding()) blocks.pop_back();
+  const auto group_count = std::ranges::count_if(manifest.codec().attributes(), HasValueLists);
+  for (const std::string& bytes : std::span(blocks).last(group_count)) {
+    const GroupBlock group = GroupBlock::Parse(manifest.dimension(), bytes).value();
+    if (group.list_count() == 1) indices.push_back(group.first_list().index);
+  }
+  return indices;
 }
 
 }  // namespace
@@ -48,13 +66,15 @@ absl::StatusOr<LocalBuild> BuildFixture::Build(const pb::BuildSpec& spec,
 std::vector<uint64_t> BuildFixture::ReadPrimaryIds(const pb::VersionManifest& manifest) {
   const Codec codec = Codec::FromProto(manifest.codec()).value();
   std::vector<uint64_t> ids;
-  for (const pb::PartitionManifest& partition : manifest.partitions()) {
+  for (uint32_t index = 0; const pb::PartitionManifest& partition : manifest.partitions()) {
+    const std::vector<uint32_t> placeholders = FindPlaceholderLists(*store_, manifest, index++);
     const std::string lists = ReadObjectRef(*store_, partition.lists()).value();
     for (size_t offset = 0; offset < lists.size(); offset += codec.list_bytes()) {
       const ListIds list =
           DecodeListIds(codec, std::span(lists).subspan(offset, codec.list_bytes()));
       // Only a compaction can remove all entries of a list.
-      EXPECT_TRUE(!list.ids.empty() || manifest.has_list_training());
+      EXPECT_TRUE(!list.ids.empty() || manifest.has_list_training() ||
+                  std::ranges::count(placeholders, offset / codec.list_bytes()) > 0);
       std::ranges::copy(list.primaries(), std::back_inserter(ids));
     }
   }
@@ -71,6 +91,8 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.clear_trained_queries();
   manifest.clear_query_sample();
   manifest.clear_build_options();
+  manifest.mutable_partition_tree()->clear_key();
+  manifest.mutable_partition_tree()->clear_offset();
   manifest.mutable_stored_rows()->clear_snapshot();
   manifest.mutable_stored_rows()->clear_object_keys();
   for (pb::IdBucket& bucket : *manifest.mutable_id_index()->mutable_buckets()) {

@@ -126,8 +126,8 @@ absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
                                                  size_t thread_count, const WriteOverlay& writes) {
   for (const pb::ObjectRef& ref :
        {manifest.snapshot(), manifest.row_sample(), manifest.trained_queries(),
-        manifest.query_sample(), manifest.partition_graph(), manifest.router(),
-        manifest.router_directory()}) {
+        manifest.query_sample(), manifest.partition_graph(), manifest.partition_tree(),
+        manifest.written_ids(), manifest.router(), manifest.router_directory()}) {
     if (!ref.key().empty()) RETURN_IF_ERROR(VerifyObjectRef(store, ref));
   }
   ASSIGN_OR_RETURN(const auto paged_router, PagedRouter::Open(store, manifest, /*cache_bytes=*/0));

@@ -57,11 +57,11 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
   all_lists_fit_ = total_bytes <= max_list_bytes_;
 }
 
-LocalSearcher StoreIndexSource::CreateSearcher() {
+LocalSearcher StoreIndexSource::CreateSearcher(IndexSource& source) {
   RoutingData routing = CreateRoutingData(manifest_, codec_);
   routing.router = &router_->router();
   routing.shard_map = &shard_map_;
-  return {codec_, routing, *this};
+  return {codec_, routing, source};
 }
 
 absl::StatusOr<std::vector<const GroupBlock*>> StoreIndexSource::GetGroupBlocks(

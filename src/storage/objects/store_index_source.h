@@ -34,7 +34,9 @@ class StoreIndexSource final : public IndexSource {
       size_t cache_bytes = kDefaultCacheBytes);
 
   // A searcher over this source, which must outlive it.
-  LocalSearcher CreateSearcher();
+  LocalSearcher CreateSearcher() { return CreateSearcher(*this); }
+  // The same with the blocks and lists of `source`.
+  LocalSearcher CreateSearcher(IndexSource& source);
 
   absl::StatusOr<std::vector<const GroupBlock*>> GetGroupBlocks(
       std::span<const GroupId> groups) override;

@@ -95,6 +95,8 @@ std::vector<std::string> ListVersionKeys(const pb::VersionManifest& manifest) {
   if (manifest.has_trained_queries()) keys.insert(manifest.trained_queries().key());
   if (manifest.has_query_sample()) keys.insert(manifest.query_sample().key());
   if (manifest.has_row_sample()) keys.insert(manifest.row_sample().key());
+  if (manifest.has_written_ids()) keys.insert(manifest.written_ids().key());
+  if (manifest.has_partition_tree()) keys.insert(manifest.partition_tree().key());
   if (manifest.has_partition_graph()) keys.insert(manifest.partition_graph().key());
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     keys.insert(partition.lists().key());

@@ -1,0 +1,49 @@
+// The queries by which a compaction chooses the copies of upserted rows, each with the lists that
+// it reads. See journal/compaction.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "build/task/task_context.h"
+#include "index/types.h"
+
+namespace flashvec {
+
+// The number of queries to route for a compaction of `base`. It is 0 if even the most would leave
+// too few for each row.
+size_t CountDemandQueries(const pb::VersionManifest& base);
+
+// Writes the BLOB_ROUTED_QUERIES of those that are the task's keys. Writes nothing if the lists
+// were trained on too short a log.
+absl::Status RunRouteQueriesTask(TaskContext& context);
+
+// Appends a record for each of the canonical `queries`. `sample` is a uniform one of the live rows.
+absl::Status AppendRoutedQueries(const TaskContext& context, const pb::VersionManifest& base,
+                                 MatrixView sample, MatrixView queries, std::string& records);
+
+struct RoutedQueries {
+  struct Query {
+    // Falls from 1 to 0 over the last `ramp_width` before `max_distance`, around the k-th
+    // result. A few queries thereby stand for the many near them.
+    float GetDemand(double distance) const;
+
+    double max_distance = 0;
+    double ramp_width = 0;
+    // Into `list_ids`.
+    std::vector<uint32_t> list_indices;
+  };
+
+  Matrix vectors;
+  std::vector<Query> queries;
+  std::vector<ListId> list_ids;
+};
+
+absl::StatusOr<RoutedQueries> ReadRoutedQueries(const TaskContext& context,
+                                                const pb::VersionManifest& base, BlobSpan blobs);
+
+}  // namespace flashvec

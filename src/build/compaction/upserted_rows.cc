@@ -1,0 +1,97 @@
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "build/compaction/compaction_tasks.h"
+#include "build/compaction/entry_records.h"
+#include "build/compaction/query_demand.h"
+#include "build/compaction/stand_in_queries.h"
+#include "build/task/shuffle.h"
+#include "index/clustering/partition_tree.h"
+#include "index/encoding/index_space.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Of the misses that the recall target allows. The codes and unseen queries cause the others.
+constexpr double kNewTopicMissShare = 0.1;
+// Of a list's capacity.
+constexpr double kNewTopicListShare = 0.5;
+
+// The mean number of copies of a row in the routed lists.
+double CountCopiesPerRow(const pb::VersionManifest& base) {
+  double entry_count = 0;
+  for (const auto& partition : base.partitions()) {
+    entry_count += static_cast<double>(partition.entry_count());
+  }
+  const auto other_count =
+      1 + (base.codec().has_precise_list_encoding() ? 1 : 0) +
+      std::ranges::count_if(base.codec().attributes(), &pb::AttributeColumn::lists_per_band);
+  return std::max(0.0, entry_count / static_cast<double>(base.vector_count()) -
+                           static_cast<double>(other_count));
+}
+
+// `rows` are this share of all upserted ones.
+absl::StatusOr<std::vector<RowEntries>> ChooseCopies(const TaskContext& context,
+                                                     const pb::VersionManifest& base,
+                                                     MatrixView rows, double share) {
+  std::vector<RowEntries> entries(rows.row_count(), {.origin = EntryOrigin::kGeometry});
+  const auto add_proposals = [&](const RowProposals& proposals) {
+    for (size_t row = 0; row < entries.size(); ++row) entries[row].AddEntries(proposals[row]);
+  };
+  ASSIGN_OR_RETURN(
+      RoutedQueries routed,
+      ReadRoutedQueries(context, base,
+                        context.blobs().Find(pb::BLOB_ROUTED_QUERIES, kStandInBlockKey)));
+  if (!routed.queries.empty()) {
+    add_proposals(ChooseCopiesByCoverage(
+        base.metric(), routed, rows,
+        static_cast<float>(kNewTopicMissShare * (1 - base.promise().target())),
+        static_cast<size_t>(kNewTopicListShare * share * base.codec().list_capacity())));
+  }
+  ASSIGN_OR_RETURN(routed, ReadRoutedQueries(
+                               context, base,
+                               context.blobs().Find(pb::BLOB_ROUTED_QUERIES, 0, kStandInBlockKey)));
+  if (!routed.queries.empty()) {
+    add_proposals(ChooseCopiesByPrice(base.metric(), routed, rows, CountCopiesPerRow(base)));
+    for (RowEntries& row : entries) row.origin = EntryOrigin::kDemand;
+  }
+  return entries;
+}
+
+}  // namespace
+
+absl::Status RunChooseListsTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const auto base,
+                   ReadManifest(context.store(), context.spec().rebuilt_manifest()));
+  ASSIGN_OR_RETURN(const std::string tree_bytes,
+                   ReadObjectRef(context.store(), base.partition_tree()));
+  ASSIGN_OR_RETURN(const PartitionTree tree, PartitionTree::Parse(tree_bytes));
+  ASSIGN_OR_RETURN(const Codec codec, Codec::FromProto(base.codec()));
+  std::vector<VectorRecords> buckets;
+  Matrix rows(0, base.dimension());
+  RETURN_IF_ERROR(context.ForEachKey([&](uint32_t bucket) -> absl::Status {
+    ASSIGN_OR_RETURN(buckets.emplace_back(), context.ReadVectors(pb::BLOB_UPSERTED_ROWS, bucket));
+    rows.AppendRows(buckets.back().vectors);
+    return absl::OkStatus();
+  }));
+  ASSIGN_OR_RETURN(
+      const std::vector<RowEntries> entries,
+      ChooseCopies(context, base, rows,
+                   static_cast<double>(buckets.size()) / context.layout().merge_bucket_count()));
+  ShuffleWriter writer(context, pb::BLOB_VECTORS);
+  auto row_entries = entries.begin();
+  for (const VectorRecords& bucket : buckets) {
+    const std::vector<uint32_t> partitions =
+        tree.AssignPartitions(codec.index_space().MapRoutedRows(bucket.vectors), bucket.ids);
+    for (size_t row = 0; row < partitions.size(); ++row, ++row_entries) {
+      RETURN_IF_ERROR(
+          writer.Add(partitions[row], std::string(bucket.payloads[row]) + row_entries->Encode()));
+    }
+  }
+  return writer.Flush();
+}
+
+}  // namespace flashvec
