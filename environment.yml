@@ -20,6 +20,7 @@ dependencies:
   - isa-l
   - libaio
   - libarrow=24
+  - libboost-headers
   - libgrpc=1.78
   - libhwy=1.4
   - libnghttp2>=1.67
@@ -45,6 +46,7 @@ dependencies:
   - mypy
   - pytest
   - pytest-xdist
+  - pyyaml
   - ruff
   # Python client
   - grpcio

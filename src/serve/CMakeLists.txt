@@ -1,2 +1,6 @@
+find_package(nlohmann_json CONFIG REQUIRED)
+find_package(simdjson CONFIG REQUIRED)
+
 flashvec_add_module(serve flashvec_catalog flashvec_dispatch flashvec_storage flashvec_writelog)
+target_link_libraries(flashvec_serve PRIVATE nlohmann_json::nlohmann_json simdjson::simdjson)
 target_link_libraries(flashvec_serve_testing PUBLIC flashvec_build_testing)

@@ -17,9 +17,11 @@
 #include "rpc/address.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_session.h"
+#include "rpc/http/http1_session.h"
 #include "rpc/native/rpc_server.h"
 #include "rpc/write_limits.h"
 #include "serve/frontend/grpc_services.h"
+#include "serve/frontend/http_api.h"
 #include "serve/frontend/native_service.h"
 #include "serve/frontend/write_service.h"
 #include "serve/state/version_data.h"
@@ -33,6 +35,7 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kStoreThreadCount = 64;
+constexpr size_t kHttpThreadCount = 4;
 constexpr size_t kMaxDescriptorCount = 65536;
 // The longest timeout of a query, and the time to send its answer.
 constexpr Duration kDrainTimeout = std::chrono::seconds(65);
@@ -76,6 +79,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     if (grpc_server_ != nullptr) grpc_server_->Shutdown(Duration::zero());
     if (write_service_ != nullptr) write_service_->Stop();
     for (const auto& thread : threads_) thread->Stop();
+    http_pool_.WaitUntilIdle();
     // The state outlives the threads, whose views hold its extents, and must not post to them.
     const std::lock_guard lock(view_mutex_);
     published_state_ = nullptr;
@@ -114,7 +118,9 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
 
   absl::Status CheckReadiness() const override {
     if (is_stopping_) return absl::UnavailableError("this node is shutting down");
-    return state_->GetView()->CheckReadiness();
+    const NodeState* state = published_state_;
+    if (state == nullptr) return absl::UnavailableError("this node is starting");
+    return state->GetView()->CheckReadiness();
   }
 
  private:
@@ -165,6 +171,20 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     return absl::OkStatus();
   }
 
+  std::vector<HttpRoute> CreateHttpRoutes() const {
+    const auto report_readiness = [this]() -> absl::StatusOr<std::string> {
+      RETURN_IF_ERROR(CheckReadiness());
+      return "ok\n";
+    };
+    std::vector<HttpRoute> routes = {CreateLivenessRoute(),
+                                     {"/readyz", "text/plain", report_readiness, false}};
+    if (options_.format_metrics) {
+      routes.push_back({"/metrics", kMetricsContentType,
+                        [this] { return options_.format_metrics(GetStats()); }});
+    }
+    return routes;
+  }
+
   absl::Status StartListeners() {
     std::vector<asio::io_context*> contexts;
     contexts.reserve(threads_.size());
@@ -175,18 +195,22 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
                                                &sync_service_});
     grpc_server_->SetServing(false);
 
-    // Both addresses accept both protocols.
     RpcService service = CreateNativeService(threads_);
     GrpcSessionOptions grpc_options = {
         .native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH},
                            {"/flashvec.v1.RowService/Get", pb::NODE_METHOD_GET}},
         .relay_channels = grpc_server_->CreateRelayChannels()};
     write_service_->AddMethods(contexts, service, grpc_options);
+    grpc_options.http_api = CreateHttpApi(CreateHttpRoutes(), http_pool_);
+    service.create_http1_session = CreateHttp1SessionFactory(grpc_options.http_api);
     service.create_http2_session = CreateGrpcSessionFactory(std::move(grpc_options));
     ASSIGN_OR_RETURN(rpc_server_, RpcServer::Start(CreateServerOptions(options_.native_address),
                                                    security_, std::move(service), contexts));
     ASSIGN_OR_RETURN(const std::string grpc_address,
                      rpc_server_->AddListener(options_.grpc_address));
+    if (!options_.http_address.empty()) {
+      RETURN_IF_ERROR(rpc_server_->AddListener(options_.http_address).status());
+    }
 
     v1::NodeAddresses& addresses = options_.state.addresses;
     ASSIGN_OR_RETURN(*addresses.mutable_native(),
@@ -233,6 +257,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   ThreadPool store_pool_{kStoreThreadCount};
   std::vector<std::unique_ptr<ServingThread>> threads_;
 
+  ThreadPool http_pool_{kHttpThreadCount};
   std::unique_ptr<RpcServer> rpc_server_;
   // These receive no calls; they make reflection list the services.
   v1::SearchService::CallbackService search_service_;

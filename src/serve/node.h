@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -23,6 +24,10 @@ struct NodeOptions {
   // Port 0 selects a free port.
   std::string native_address = "127.0.0.1:0";
   std::string grpc_address = "127.0.0.1:0";
+  // Optional. All three listeners accept the native protocol, gRPC and HTTP.
+  std::string http_address;
+  // Optional. Returns the body of /metrics.
+  std::function<std::string(const v1::NodeStats&)> format_metrics;
   // The host that other processes use to reach both listeners. Empty selects each listener's host.
   std::string advertised_host;
   // Without them, the node refuses writes and reads those of other nodes from the object store.
@@ -53,7 +58,7 @@ class Node {
   virtual v1::NodeStats GetStats() const = 0;
 
   // OK if a load balancer may send queries here and a rolling restart may stop the next node, or
-  // else UNAVAILABLE with the reason. The gRPC health service reports the same.
+  // else UNAVAILABLE with the reason. /readyz and the gRPC health service report the same.
   virtual absl::Status CheckReadiness() const = 0;
 };
 

@@ -10,6 +10,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
 #include "cli/monitoring/endpoints.h"
+#include "cli/monitoring/metrics.h"
 #include "storage/objects/s3_http_client.h"
 #include "util/open_files.h"
 #include "util/status_macros.h"
@@ -72,15 +73,16 @@ absl::StatusOr<std::unique_ptr<HttpServer>> StartHttpServer(
 
 absl::StatusOr<CommandResult> RunNode(const GlobalOptions& global, const NoArguments&) {
   ASSIGN_OR_RETURN(const RoleContext role, PrepareRole(global));
-  const NodeOptions& options = role.config.node;
+  NodeOptions options = role.config.node;
+  options.http_address = role.config.node_http_address;
+  options.format_metrics = [&role](const v1::NodeStats& stats) {
+    return FormatNodeMetrics(stats, *role.security);
+  };
   RETURN_IF_ERROR(RequireSetting(!options.state.node_id.empty(), "node.id"));
   RETURN_IF_ERROR(RequireSetting(!options.state.state_directory.empty(), "node.state_directory"));
   RETURN_IF_ERROR(RequireSetting(!options.drives.paths.empty(), "node.drives"));
   ASSIGN_OR_RETURN(const auto etcd, CreateEtcdClient(role));
   ASSIGN_OR_RETURN(const auto node, Node::Start(options, role.security, *etcd, *role.store));
-  ASSIGN_OR_RETURN(const auto http_server,
-                   StartHttpServer(role.config.node_http_address, role.security,
-                                   MakeNodeRoutes(*node, *role.security)));
   spdlog::info("node {} listens on {} (native) and {} (gRPC)", options.state.node_id,
                node->addresses().native(), node->addresses().grpc());
   WaitForShutdownSignal();

@@ -16,8 +16,6 @@
 namespace flashvec {
 namespace {
 
-constexpr char kMetricsContentType[] = "text/plain; version=0.0.4; charset=utf-8";
-
 constexpr unsigned char kPageHtml[] = {
 #embed "status_page.html"
 };
@@ -88,18 +86,14 @@ class StatusSource {
 
 }  // namespace
 
-std::vector<HttpRoute> MakeNodeRoutes(const Node& node, const Security& security) {
-  return {{"/metrics", kMetricsContentType,
-           [&node, &security] { return FormatNodeMetrics(node.GetStats(), security); }}};
-}
-
 std::vector<HttpRoute> MakeControllerRoutes(const ClusterConnection& cluster) {
   const auto fetch_metrics = [&cluster]() -> absl::StatusOr<std::string> {
     ASSIGN_OR_RETURN(const ControllerSnapshot snapshot, FetchSnapshot(cluster));
     return FormatControllerMetrics(snapshot, cluster.security());
   };
   const auto source = std::make_shared<StatusSource>(cluster);
-  return {{"/metrics", kMetricsContentType, fetch_metrics},
+  return {CreateLivenessRoute(),
+          {"/metrics", kMetricsContentType, fetch_metrics},
           {"/status.json", "application/json", [source] { return source->FetchJson(); }},
           MakeStaticRoute("/", "text/html", kPageHtml),
           MakeStaticRoute("/status_page.css", "text/css", kPageStyle),

@@ -2,31 +2,23 @@
 // configured, a bearer token if tokens are, and only loopback otherwise.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include <absl/status/statusor.h>
 
+#include "rpc/http/http_route.h"
 #include "rpc/security.h"
 
 namespace flashvec {
 
 class HttpListener;
 
-struct HttpRoute {
-  std::string path;
-  std::string content_type;
-  // Runs on any of the server's threads. An error is sent with status 503.
-  std::function<absl::StatusOr<std::string>()> get_body;
-  // False only for a body that is the same in every cluster.
-  bool requires_token = true;
-};
-
 class HttpServer {
  public:
-  // Answers GET requests for `routes`. Fails if Security::CheckListenAddress does or `address`
+  // Answers GET requests for `routes`, and their errors with status 503. Fails if
+  // Security::CheckListenAddress does or `address`
   // ("host:port") is in use.
   static absl::StatusOr<std::unique_ptr<HttpServer>> Start(const std::string& address,
                                                            std::shared_ptr<const Security> security,

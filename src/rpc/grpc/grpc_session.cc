@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include <absl/container/node_hash_map.h>
 #include <absl/log/check.h>
@@ -19,6 +20,7 @@
 #include "rpc/grpc/relayed_call.h"
 #include "rpc/native/server_session.h"
 #include "rpc/request_encoding.h"
+#include "rpc/retryable.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -47,9 +49,12 @@ struct SharedState {
 
 struct RequestHeaders {
   StreamId id = 0;
+  std::string method;
   std::string path;
   std::string authorization;
   TimePoint deadline = TimePoint::max();
+  bool is_grpc = false;
+  bool has_origin = false;
 };
 
 struct Stream {
@@ -69,6 +74,7 @@ struct Stream {
   // An accepted call has one of these. `native_method` is reset when its handler starts.
   std::optional<MethodNumber> native_method;
   std::shared_ptr<RelayedCall> relayed_call;
+  std::shared_ptr<HttpCall> http_call;
 
   // The start of an incomplete message.
   std::string input;
@@ -110,7 +116,7 @@ const google::protobuf::MethodDescriptor* FindPublicMethod(std::string_view path
       absl::StrReplaceAll(path.substr(1), {{"/", "."}}));
 }
 
-class GrpcSession final : public Http2Session {
+class GrpcSession final : public HttpSession {
  public:
   GrpcSession(std::shared_ptr<SharedState> shared, ServerSession& connection)
       : shared_(std::move(shared)), connection_(connection) {
@@ -152,6 +158,7 @@ class GrpcSession final : public Http2Session {
   void SendReply(CallId id, const google::protobuf::MessageLite& response) override {
     Stream* stream = FindRunningStream(static_cast<StreamId>(id));
     if (stream == nullptr) return;
+    if (const auto call = stream->http_call) return call->SendReply(response);
     response.SerializeWithCachedSizesToArray(
         reinterpret_cast<uint8_t*>(AppendMessage(*stream, response.ByteSizeLong())));
     FinishCall(*stream, absl::OkStatus());
@@ -159,7 +166,10 @@ class GrpcSession final : public Http2Session {
   }
 
   void SendStatus(CallId id, const absl::Status& status) override {
-    if (Stream* stream = FindRunningStream(static_cast<StreamId>(id))) FinishCall(*stream, status);
+    Stream* stream = FindRunningStream(static_cast<StreamId>(id));
+    if (stream == nullptr) return;
+    if (const auto call = stream->http_call) return call->SendError(status);
+    FinishCall(*stream, status);
     FlushOutput();
   }
 
@@ -215,11 +225,13 @@ class GrpcSession final : public Http2Session {
           GetSelf(self).OnStreamClosed(id);
           return 0;
         });
-    // Stops the upload of a request that has been answered early.
+    // Stops the upload of a request that has been answered early. Some versions of curl would
+    // discard the response.
     nghttp2_session_callbacks_set_on_frame_send_callback(
-        callbacks, [](nghttp2_session* session, const nghttp2_frame* frame, void*) {
+        callbacks, [](nghttp2_session* session, const nghttp2_frame* frame, void* self) {
           const StreamId id = frame->hd.stream_id;
-          if (IsEndOfStream(*frame) && nghttp2_session_get_stream_remote_close(session, id) == 0) {
+          if (IsEndOfStream(*frame) && !GetSelf(self).IsHttpCall(id) &&
+              nghttp2_session_get_stream_remote_close(session, id) == 0) {
             nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, id, NGHTTP2_NO_ERROR);
           }
           return 0;
@@ -231,11 +243,22 @@ class GrpcSession final : public Http2Session {
     return entry == streams_.end() || entry->second.status ? nullptr : &entry->second;
   }
 
+  bool IsHttpCall(StreamId id) const {
+    const auto entry = streams_.find(id);
+    return entry != streams_.end() && entry->second.http_call != nullptr;
+  }
+
   void OnHeader(const nghttp2_frame& frame, std::string_view name, std::string_view value) {
     if (!IsRequestHeaders(frame)) return;
     if (headers_.id != frame.hd.stream_id) headers_ = {.id = frame.hd.stream_id};
     if (name == ":path") {
       headers_.path = value;
+    } else if (name == ":method") {
+      headers_.method = value;
+    } else if (name == "content-type") {
+      headers_.is_grpc = value.starts_with("application/grpc");
+    } else if (name == "origin") {
+      headers_.has_origin = true;
     } else if (name == "authorization" && std::ranges::all_of(value, absl::ascii_isprint)) {
       headers_.authorization = value;
     } else if (name == "grpc-timeout") {
@@ -255,7 +278,10 @@ class GrpcSession final : public Http2Session {
     }
     Stream* stream = IsEndOfStream(frame) ? FindRunningStream(id) : nullptr;
     if (stream == nullptr) return;
-    if (stream->relayed_call) {
+    if (stream->http_call) {
+      stream->has_request = true;
+      stream->http_call->FinishBody();
+    } else if (stream->relayed_call) {
       stream->relayed_call->FinishWrites();
     } else if (stream->native_method) {
       FinishCall(*stream, absl::InvalidArgumentError("the call has no complete request message"));
@@ -274,6 +300,7 @@ class GrpcSession final : public Http2Session {
   void OnData(StreamId id, std::string_view bytes) {
     Stream* stream = FindRunningStream(id);
     if (stream == nullptr) return;
+    if (stream->http_call) return stream->http_call->AppendBody(bytes);
     if (const absl::Status status = ReadMessages(*stream, bytes); !status.ok()) {
       if (stream->is_client_streaming) stream->relayed_call->Cancel();
       ReleaseInput(*stream);
@@ -288,6 +315,7 @@ class GrpcSession final : public Http2Session {
 
   // Runs before any byte of the request is buffered.
   absl::Status AcceptCall(Stream& stream) {
+    if (!headers_.is_grpc && shared_->options.http_api) return StartHttpCall(stream);
     const std::string& path = headers_.path;
     if (!std::ranges::all_of(path, absl::ascii_isgraph)) {
       return absl::UnimplementedError("the method's path is not printable ASCII");
@@ -321,6 +349,35 @@ class GrpcSession final : public Http2Session {
       }
       StartRelayedCall(stream, channels.services);
     }
+    return absl::OkStatus();
+  }
+
+  absl::Status StartHttpCall(Stream& stream) {
+    const std::string_view token = ParseBearerToken(headers_.authorization);
+    const absl::StatusOr<RoleSet> roles = connection_.Authenticate(token);
+    // The client's flow control can hold back the body of a response.
+    if (!roles.ok()) RETURN_IF_ERROR(AdmitPublicCall(stream));
+    const auto send_response = [this, &stream,
+                                has_body = headers_.method != "HEAD"](HttpResponse response) {
+      const std::string status = absl::StrCat(response.status);
+      const std::string body_size = absl::StrCat(response.body.size());
+      std::vector headers = {CreateHeader(":status", status),
+                             CreateHeader("content-length", body_size)};
+      for (const auto& [name, value] : response.headers) {
+        headers.push_back(CreateHeader(name, value));
+      }
+      if (has_body) stream.output = std::move(response.body);
+      unsent_bytes_ += stream.output.size();
+      stream.status = absl::OkStatus();
+      SubmitResponse(stream, headers);
+      FlushOutput();
+    };
+    stream.http_call = std::make_shared<HttpCall>(*shared_->options.http_api, connection_,
+                                                  stream.id, send_response);
+    stream.http_call->Start({.method = headers_.method,
+                             .target = headers_.path,
+                             .roles = roles,
+                             .is_from_web_page = token.empty() && headers_.has_origin});
     return absl::OkStatus();
   }
 
@@ -359,8 +416,8 @@ class GrpcSession final : public Http2Session {
     const size_t max_call_bytes = stream.is_client_streaming ? kMaxClientStreamBytes : max_bytes;
     stream.received_bytes += bytes.size();
     if (stream.received_bytes > kGrpcPrefixBytes + max_call_bytes) {
-      return absl::ResourceExhaustedError(
-          absl::StrCat("the call's requests exceed the limit of ", max_call_bytes, " bytes"));
+      return MarkNotRetryable(absl::ResourceExhaustedError(
+          absl::StrCat("the call's requests exceed the limit of ", max_call_bytes, " bytes")));
     }
     // The handler keeps all requests. It must not receive the last one of a refused call.
     if (stream.is_client_streaming) {
@@ -404,6 +461,18 @@ class GrpcSession final : public Http2Session {
     if (stream.relayed_call) stream.relayed_call->Cancel();
   }
 
+  // The body is the `output` of `stream`.
+  void SubmitResponse(Stream& stream, std::span<const nghttp2_nv> headers) {
+    const nghttp2_data_provider2 provider = {
+        .source = {.ptr = &stream},
+        .read_callback = [](nghttp2_session*, StreamId, uint8_t* buffer, size_t size,
+                            uint32_t* flags, nghttp2_data_source* source, void* self) {
+          return GetSelf(self).FillDataFrame(*static_cast<Stream*>(source->ptr),
+                                             {reinterpret_cast<char*>(buffer), size}, *flags);
+        }};
+    nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), &provider);
+  }
+
   // Returns where to write the message.
   char* AppendMessage(Stream& stream, size_t message_bytes) {
     if (std::exchange(stream.has_response_headers, true)) {
@@ -411,14 +480,7 @@ class GrpcSession final : public Http2Session {
     } else {
       const std::array headers = {CreateHeader(":status", "200"),
                                   CreateHeader("content-type", "application/grpc")};
-      const nghttp2_data_provider2 provider = {
-          .source = {.ptr = &stream},
-          .read_callback = [](nghttp2_session*, StreamId, uint8_t* buffer, size_t size,
-                              uint32_t* flags, nghttp2_data_source* source, void* self) {
-            return GetSelf(self).FillDataFrame(*static_cast<Stream*>(source->ptr),
-                                               {reinterpret_cast<char*>(buffer), size}, *flags);
-          }};
-      nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), &provider);
+      SubmitResponse(stream, headers);
     }
     unsent_bytes_ += kGrpcPrefixBytes + message_bytes;
     return AppendGrpcMessage(message_bytes, stream.output);
@@ -432,7 +494,9 @@ class GrpcSession final : public Http2Session {
     if (stream.output_offset == stream.output.size()) {
       stream.output.clear();
       stream.output_offset = 0;
-      if (stream.status) {
+      if (stream.http_call) {
+        flags |= NGHTTP2_DATA_FLAG_EOF;
+      } else if (stream.status) {
         flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
         SubmitStatus(stream, *stream.status);
       } else if (byte_count == 0) {
@@ -458,11 +522,12 @@ class GrpcSession final : public Http2Session {
     const std::string message = EncodeGrpcStatusMessage(status.message());
     const std::array headers = {
         CreateHeader(":status", "200"), CreateHeader("content-type", "application/grpc"),
-        CreateHeader("grpc-status", code), CreateHeader("grpc-message", message)};
+        CreateHeader("grpc-status", code), CreateHeader("grpc-message", message),
+        CreateHeader("flashvec-is-retryable", CanRetrySucceed(status) ? "true" : "false")};
     if (stream.has_response_headers) {
       // With a grpc-message next to OK, even an empty one, gRPC's client returns OK without the
       // response if its deadline expires just as that arrives.
-      const std::span trailers = std::span(headers).subspan(2, status.ok() ? 1 : 2);
+      const std::span trailers = std::span(headers).subspan(2, status.ok() ? 1 : 3);
       nghttp2_submit_trailer(session_, stream.id, trailers.data(), trailers.size());
     } else {
       nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), nullptr);
@@ -504,7 +569,7 @@ class GrpcSession final : public Http2Session {
 
 }  // namespace
 
-Http2SessionFactory CreateGrpcSessionFactory(GrpcSessionOptions options) {
+HttpSessionFactory CreateGrpcSessionFactory(GrpcSessionOptions options) {
   return [shared = std::make_shared<SharedState>(std::move(options))](ServerSession& connection) {
     return std::make_unique<GrpcSession>(shared, connection);
   };

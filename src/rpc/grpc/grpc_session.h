@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <grpcpp/channel.h>
 
+#include "rpc/http/http_call.h"
 #include "rpc/native/rpc_server.h"
 
 namespace flashvec {
@@ -29,9 +30,11 @@ struct GrpcSessionOptions {
   // The unary methods that the RpcService answers, by path: "/package.Service/Method".
   absl::flat_hash_map<std::string, MethodNumber> native_methods;
   RelayChannels relay_channels;
+  // Optional. Answers the requests whose content type is not that of gRPC.
+  std::shared_ptr<const HttpApi> http_api;
 };
 
 // Returns a value for RpcService::create_http2_session.
-Http2SessionFactory CreateGrpcSessionFactory(GrpcSessionOptions options);
+HttpSessionFactory CreateGrpcSessionFactory(GrpcSessionOptions options);
 
 }  // namespace flashvec

@@ -10,6 +10,8 @@
 
 #include "util/utf8.h"
 
+#include "rpc/retryable.h"
+
 namespace flashvec {
 namespace {
 
@@ -52,8 +54,8 @@ absl::StatusOr<std::optional<std::string_view>> ParseGrpcMessage(std::string_vie
   std::memcpy(&length, &input[1], sizeof(length));
   length = be32toh(length);
   if (length > max_message_bytes) {
-    return absl::ResourceExhaustedError(absl::StrFormat(
-        "a message of %d bytes exceeds the limit of %d", length, max_message_bytes));
+    return MarkNotRetryable(absl::ResourceExhaustedError(absl::StrFormat(
+        "a message of %d bytes exceeds the limit of %d", length, max_message_bytes)));
   }
   if (input.size() < kGrpcPrefixBytes + length) return std::nullopt;
   return input.substr(kGrpcPrefixBytes, length);

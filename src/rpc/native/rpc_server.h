@@ -1,6 +1,6 @@
 // The server side of the native transport: framed protobuf calls, multiplexed over persistent TCP
 // connections and answered in any order. rpc/native/frame.h specifies the wire format. The same
-// listeners can accept gRPC; see rpc/grpc/grpc_session.h.
+// listeners can accept gRPC and HTTP; see rpc/grpc/grpc_session.h and rpc/http/http_call.h.
 #pragma once
 
 #include <cstdint>
@@ -21,7 +21,7 @@
 
 namespace flashvec {
 
-class Http2Session;
+class HttpSession;
 class ServerSession;
 struct ServerState;
 
@@ -83,14 +83,16 @@ struct RpcServerOptions {
   Duration idle_timeout = std::chrono::seconds(60);
 };
 
-using Http2SessionFactory = std::function<std::unique_ptr<Http2Session>(ServerSession&)>;
+using HttpSessionFactory = std::function<std::unique_ptr<HttpSession>(ServerSession&)>;
 
 struct RpcService {
   std::vector<RpcMethod> methods;
   // Optional. Returns the load word that every reply and pong of that thread carries.
   std::function<uint32_t(size_t thread_index)> get_load;
   // Optional. Runs for each connection that starts with the preface of HTTP/2.
-  Http2SessionFactory create_http2_session;
+  HttpSessionFactory create_http2_session;
+  // Likewise, with any other HTTP method.
+  HttpSessionFactory create_http1_session;
 };
 
 class RpcServer {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include <absl/log/check.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 
 #include "rpc/retryable.h"
@@ -21,7 +22,8 @@ constexpr size_t kMaxUnchargedInputBytes = size_t{256} << 10;
 // for an incomplete transfer.
 constexpr Duration kLingerTime = std::chrono::seconds(1);
 constexpr Duration kTransferLingerTime = std::chrono::seconds(5);
-// As the start of a native frame, these bytes would announce a hello of 541 MB.
+// As the start of a native frame, these bytes would announce a hello of 541 MB. Any three
+// capital letters would exceed the limit too.
 constexpr std::string_view kHttp2PrefaceStart = "PRI ";
 
 asio::ssl::context* GetServerTlsContext(const Security& security) {
@@ -82,7 +84,7 @@ void ServerSession::CloseUnlessActiveWithin(Duration timeout) {
     if (error || !self->IsOpen()) return;
     if (self->is_admitted_ && self->has_received_bytes_) {
       // An idle gRPC client sends no pings, but acknowledges them.
-      if (self->http2_) self->http2_->SendPing();
+      if (self->http_) self->http_->SendPing();
       self->CloseUnlessActiveWithin(self->server_->options.idle_timeout);
     } else {
       self->Close(absl::DeadlineExceededError("the client is silent or unauthenticated"));
@@ -91,7 +93,7 @@ void ServerSession::CloseUnlessActiveWithin(Duration timeout) {
 }
 
 void ServerSession::Drain() {
-  if (http2_) http2_->SendGoaway();
+  if (http_) http_->SendGoaway();
   if (last_busy_time_) return;
   last_busy_time_ = Clock::now();
   for (const auto& [id, on_cancel] : calls_) draining_call_ids_.push_back(id);
@@ -103,9 +105,9 @@ void ServerSession::CloseIfDrained() {
   Drain();
   std::erase_if(draining_call_ids_, [this](CallId id) { return !calls_.contains(id); });
   const TimePoint now = Clock::now();
-  if (http2_ ? http2_->HasRunningCalls() : !draining_call_ids_.empty()) last_busy_time_ = now;
-  Duration linger_time = http2_ || !calls_.empty() ? kLingerTime : Duration::zero();
-  if (HasPendingOutput() || (http2_ && http2_->HasOpenStreams())) linger_time = kTransferLingerTime;
+  if (http_ ? http_->HasRunningCalls() : !draining_call_ids_.empty()) last_busy_time_ = now;
+  Duration linger_time = http_ || !calls_.empty() ? kLingerTime : Duration::zero();
+  if (HasPendingOutput() || (http_ && http_->HasOpenStreams())) linger_time = kTransferLingerTime;
   if (last_busy_time_ <= now - linger_time) Close(absl::UnavailableError("the server has stopped"));
 }
 
@@ -131,15 +133,36 @@ absl::Status ServerSession::ChargeInput(RoleSet roles, size_t byte_count, size_t
       absl::StrCat("incomplete requests exceed the limit of ", max_bytes, " bytes"));
 }
 
-void ServerSession::OnBytesReceived() {
-  has_received_bytes_ = true;
-  const Http2SessionFactory& create_session = server_->service.create_http2_session;
-  if (!roles_ && !http2_ && create_session && PeekInput().starts_with(kHttp2PrefaceStart)) {
-    http2_ = create_session(*this);
+void ServerSession::DetectHttpClient() {
+  const RpcService& service = server_->service;
+  const std::string_view start = PeekInput().substr(0, kHttp2PrefaceStart.size());
+  if (start == kHttp2PrefaceStart && service.create_http2_session) {
+    http_ = service.create_http2_session(*this);
     // gRPC has a token for each call, and a client may connect long before its first one.
     is_admitted_ = true;
+  } else if (start.size() == kHttp2PrefaceStart.size() && service.create_http1_session &&
+             std::ranges::all_of(start.substr(0, 3), absl::ascii_isupper)) {
+    http_ = service.create_http1_session(*this);
   }
-  if (http2_) http2_->HandleInput(TakeInput());
+}
+
+void ServerSession::FinishOutput() {
+  DiscardInput();
+  is_output_finished_ = true;
+  OnOutputWritten();
+}
+
+// The client then closes the connection, or else the timer does.
+void ServerSession::OnOutputWritten() {
+  if (!is_output_finished_ || HasPendingOutput()) return;
+  asio::error_code ignored;
+  std::ignore = socket().shutdown(asio::socket_base::shutdown_send, ignored);
+}
+
+void ServerSession::OnBytesReceived() {
+  has_received_bytes_ = true;
+  if (!roles_ && !http_) DetectHttpClient();
+  if (http_) http_->HandleInput(TakeInput());
   if (roles_ && PeekInput().size() > kMaxUnchargedInputBytes) {
     const absl::Status status = ChargeInput(*roles_, PeekInput().size(), charged_bytes_);
     if (!status.ok()) OnProtocolError(status);
@@ -240,7 +263,7 @@ void ServerSession::OnProtocolError(const absl::Status& error) {
 void ServerSession::OnClosed(const absl::Status& /*reason*/) {
   timer_.cancel();
   Unregister();
-  http2_.reset();
+  http_.reset();
   // A callback may answer other calls, which must then not be cancelled.
   std::vector<CallId> ids;
   ids.reserve(calls_.size());
@@ -253,8 +276,8 @@ void ServerSession::OnClosed(const absl::Status& /*reason*/) {
 void ServerSession::Reply(CallId id, const google::protobuf::MessageLite& response) {
   const auto call = calls_.extract(id);
   if (!call) return;
-  if (http2_) {
-    http2_->SendReply(id, response);
+  if (http_) {
+    http_->SendReply(id, response);
     return;
   }
   const absl::Status status = SendMessage(CreateHeader(FrameType::kReply, id), response);
@@ -278,8 +301,8 @@ FrameHeader ServerSession::CreateHeader(FrameType type, CallId id) const {
 }
 
 void ServerSession::SendError(FrameType type, CallId id, const absl::Status& error) {
-  if (http2_) {
-    http2_->SendStatus(id, error);
+  if (http_) {
+    http_->SendStatus(id, error);
     return;
   }
   FrameHeader header = CreateHeader(type, id);

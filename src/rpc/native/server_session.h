@@ -13,7 +13,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "rpc/native/connection.h"
-#include "rpc/native/http2_session.h"
+#include "rpc/native/http_session.h"
 #include "rpc/native/rpc_server.h"
 
 namespace flashvec {
@@ -62,7 +62,7 @@ class ServerSession : public Connection {
   void Fail(CallId id, const absl::Status& error);
   void SetCancelCallback(CallId id, absl::AnyInvocable<void()> on_cancel);
 
-  // For Http2Session.
+  // For HttpSession.
   const RpcServerOptions& options() const { return server_->options; }
   asio::io_context& context() const { return *server_->threads[thread_index_].context; }
   absl::StatusOr<RoleSet> Authenticate(std::string_view token);
@@ -76,13 +76,17 @@ class ServerSession : public Connection {
                  TimePoint deadline);
   // Does nothing unless call `id` is unanswered.
   void CancelCall(CallId id);
+  // Ignores further input, and ends the stream to the client after the queued output.
+  void FinishOutput();
 
  private:
   void OnBytesReceived() override;
   void OnFrame(const Frame& frame) override;
   void OnProtocolError(const absl::Status& error) override;
+  void OnOutputWritten() override;
   void OnClosed(const absl::Status& reason) override;
 
+  void DetectHttpClient();
   void HandleHello(const Frame& frame);
   absl::StatusOr<const RpcMethod*> AdmitRequest(MethodNumber number, RoleSet roles) const;
   FrameHeader CreateHeader(FrameType type, CallId id = kNoCallId) const;
@@ -107,9 +111,10 @@ class ServerSession : public Connection {
   std::optional<TimePoint> last_busy_time_;
   asio::steady_timer timer_;
   // Null for a client of the native protocol.
-  std::unique_ptr<Http2Session> http2_;
+  std::unique_ptr<HttpSession> http_;
   // Whether the connection may stay open beyond the handshake timeout.
   bool is_admitted_ = false;
+  bool is_output_finished_ = false;
   // Those of the hello frame, and absent before it.
   std::optional<RoleSet> roles_;
   // Since the timer was set.

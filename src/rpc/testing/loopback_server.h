@@ -22,7 +22,8 @@ class LoopbackServer {
  public:
   static constexpr size_t kMaxPayloadBytes = 2048;
 
-  explicit LoopbackServer(Http2SessionFactory create_http2_session = nullptr) {
+  explicit LoopbackServer(HttpSessionFactory create_http2_session = nullptr,
+                          HttpSessionFactory create_http1_session = nullptr) {
     const auto echo = [](size_t, std::string_view request, ServerCall call) {
       google::protobuf::BytesValue response;
       response.set_value(request);
@@ -39,7 +40,8 @@ class LoopbackServer {
                                 .max_buffer_bytes = 100},
                                CreateLoopbackSecurity(),
                                {.methods = {{0, Role::kQuery, echo}, {1, Role::kQuery, hold}},
-                                .create_http2_session = std::move(create_http2_session)},
+                                .create_http2_session = std::move(create_http2_session),
+                                .create_http1_session = std::move(create_http1_session)},
                                {&context_})
                   .value();
   }

@@ -9,11 +9,11 @@
 
 namespace flashvec {
 
-// Replaces the native framing of a ServerSession whose client speaks HTTP/2. It is implemented in
-// rpc/grpc/grpc_session.h.
-class Http2Session {
+// Replaces the native framing of a ServerSession whose client speaks HTTP. It is implemented in
+// rpc/grpc/grpc_session.h for HTTP/2, and in rpc/http/http1_session.h.
+class HttpSession {
  public:
-  virtual ~Http2Session() = default;
+  virtual ~HttpSession() = default;
 
   virtual void HandleInput(std::string_view bytes) = 0;
   // Both answer a call of ServerSession::StartCall.

@@ -1,0 +1,209 @@
+#include "rpc/http/http_call.h"
+
+#include <algorithm>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <asio/post.hpp>
+#include <nlohmann/json.hpp>
+
+#include "rpc/native/server_session.h"
+#include "rpc/retryable.h"
+
+namespace flashvec {
+namespace {
+
+constexpr char kJsonContentType[] = "application/json";
+// Each takes about 0.5 ms to convert.
+constexpr size_t kMaxInlineJsonBytes = size_t{256} << 10;
+constexpr size_t kMaxInlineMessageBytes = size_t{64} << 10;
+constexpr size_t kMaxErrorMessageBytes = 4096;
+
+// The mapping of google/rpc/code.proto.
+unsigned GetHttpStatus(absl::StatusCode code) {
+  using enum absl::StatusCode;
+  switch (code) {
+    case kInvalidArgument:
+    case kFailedPrecondition:
+    case kOutOfRange:
+      return 400;
+    case kUnauthenticated:
+      return 401;
+    case kPermissionDenied:
+      return 403;
+    case kNotFound:
+      return 404;
+    case kAborted:
+    case kAlreadyExists:
+      return 409;
+    case kResourceExhausted:
+      return 429;
+    case kUnimplemented:
+      return 501;
+    case kUnavailable:
+      return 503;
+    case kDeadlineExceeded:
+      return 504;
+    default:
+      return 500;
+  }
+}
+
+HttpResponse CreateResponse(const std::string& content_type, std::string body) {
+  return {.headers = {{"content-type", content_type},
+                      {"cache-control", "no-store"},
+                      {"x-content-type-options", "nosniff"}},
+          .body = std::move(body)};
+}
+
+absl::Status CreateUnknownPathError(const HttpApi& api) {
+  const auto append_name = [](std::string* text, const HttpMethod& method) {
+    *text += method.name;
+  };
+  return absl::NotFoundError(
+      absl::StrCat("unknown path; expected /v1/indexes/INDEX/METHOD, where METHOD is one of ",
+                   absl::StrJoin(api.methods, ", ", append_name)));
+}
+
+}  // namespace
+
+HttpResponse CreateErrorResponse(const absl::Status& error) {
+  const nlohmann::ordered_json body = {
+      {"code", absl::StatusCodeToString(error.code())},
+      {"message", error.message().substr(0, kMaxErrorMessageBytes)},
+      {"is_retryable", CanRetrySucceed(error)}};
+  HttpResponse response = CreateResponse(
+      kJsonContentType,
+      body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + "\n");
+  response.status = GetHttpStatus(error.code());
+  if (absl::IsUnauthenticated(error)) response.headers.emplace_back("www-authenticate", "Bearer");
+  return response;
+}
+
+void HttpCall::Start(const HttpRequestHeaders& headers) {
+  const auto self = shared_from_this();
+  SelectHandler(headers);
+  if (route_ != nullptr && !route_->requires_token) {
+    return SendBody(route_->content_type, route_->get_body());
+  }
+  if (!send_response_) return;
+  if (!headers.roles.ok()) return SendError(headers.roles.status());
+  roles_ = *headers.roles;
+  const absl::Status status =
+      roles_.Require(method_ != nullptr ? method_->required_role : Role::kQuery);
+  if (!status.ok()) return SendError(status);
+  // Otherwise any web page could write to a cluster without tokens on the browser's machine.
+  if (headers.is_from_web_page) {
+    return SendError(
+        absl::PermissionDeniedError("a request with the header Origin needs a bearer token"));
+  }
+  AdmitRequestSize(headers.content_length);
+}
+
+void HttpCall::SelectHandler(const HttpRequestHeaders& headers) {
+  std::string_view path = headers.target.substr(0, headers.target.find('?'));
+  const auto route = std::ranges::find(api_.routes, path, &HttpRoute::path);
+  if (route != api_.routes.end() && (headers.method == "GET" || headers.method == "HEAD")) {
+    route_ = &*route;
+    return;
+  }
+  const bool has_prefix = absl::ConsumePrefix(&path, "/v1/indexes/");
+  const std::pair<std::string_view, std::string_view> index_and_name =
+      absl::StrSplit(path, absl::MaxSplits('/', 1));
+  const auto method = std::ranges::find(api_.methods, index_and_name.second, &HttpMethod::name);
+  if (!has_prefix || method == api_.methods.end()) return SendError(CreateUnknownPathError(api_));
+  if (headers.method != "POST") {
+    HttpResponse response = CreateErrorResponse(absl::UnimplementedError("this path needs POST"));
+    response.status = 405;
+    response.headers.emplace_back("allow", "POST");
+    return Respond(std::move(response));
+  }
+  if (headers.target.find('?') != std::string_view::npos) {
+    return SendError(
+        absl::InvalidArgumentError("the URL has parameters; they belong in the JSON body"));
+  }
+  method_ = &*method;
+  index_ = index_and_name.first;
+}
+
+bool HttpCall::AdmitRequestSize(size_t byte_count) {
+  const bool is_write = method_ != nullptr && method_->required_role == Role::kWrite;
+  const size_t max_bytes = connection_.GetMaxRequestBytes(roles_, is_write);
+  if (byte_count <= max_bytes) return true;
+  HttpResponse response = CreateErrorResponse(MarkNotRetryable(absl::ResourceExhaustedError(
+      absl::StrCat("the request exceeds the limit of ", max_bytes, " bytes"))));
+  response.status = 413;
+  Respond(std::move(response));
+  return false;
+}
+
+void HttpCall::AppendBody(std::string_view bytes) {
+  if (!send_response_ || !AdmitRequestSize(body_->size() + bytes.size())) return;
+  body_->append(bytes);
+  const absl::Status status = connection_.ChargeInput(roles_, body_->size(), charged_bytes_);
+  if (!status.ok()) SendError(status);
+}
+
+void HttpCall::FinishBody() {
+  if (!send_response_) return;
+  const auto self = shared_from_this();
+  if (route_ != nullptr) {
+    return RunTask(/*is_long=*/true, route_->get_body,
+                   std::bind_front(&HttpCall::SendBody, this, route_->content_type));
+  }
+  const auto convert_body = [convert = method_->convert_request, index = index_,
+                             weak_body = std::weak_ptr(body_)]() -> absl::StatusOr<std::string> {
+    const auto body = weak_body.lock();
+    return body != nullptr ? convert(index, *body) : absl::CancelledError();
+  };
+  RunTask(body_->size() > kMaxInlineJsonBytes, convert_body,
+          std::bind_front(&HttpCall::StartMethod, this));
+}
+
+void HttpCall::StartMethod(const absl::StatusOr<std::string>& request) {
+  ReleaseBody();
+  if (!request.ok()) return SendError(request.status());
+  if (!send_response_ || !AdmitRequestSize(request->size())) return;
+  connection_.StartCall(id_, method_->number, roles_, *request, TimePoint::max());
+}
+
+void HttpCall::SendReply(const google::protobuf::MessageLite& response) {
+  if (response.ByteSizeLong() <= kMaxInlineMessageBytes) {
+    return SendBody(kJsonContentType, api_.format_response(response));
+  }
+  const std::shared_ptr<google::protobuf::MessageLite> copy(response.New());
+  copy->CheckTypeAndMergeFrom(response);
+  RunTask(
+      /*is_long=*/true, [format = api_.format_response, copy] { return format(*copy); },
+      std::bind_front(&HttpCall::SendBody, this, kJsonContentType));
+}
+
+void HttpCall::RunTask(bool is_long, std::function<absl::StatusOr<std::string>()> compute,
+                       std::function<void(absl::StatusOr<std::string>)> on_result) {
+  if (!is_long) return on_result(compute());
+  api_.pool->PostTask([call = weak_from_this(), &context = connection_.context(),
+                       compute = std::move(compute), on_result = std::move(on_result)] {
+    if (call.expired()) return;
+    asio::post(context, [call, on_result, result = compute()]() mutable {
+      if (const auto self = call.lock()) on_result(std::move(result));
+    });
+  });
+}
+
+void HttpCall::SendBody(const std::string& content_type, absl::StatusOr<std::string> body) {
+  body.ok() ? Respond(CreateResponse(content_type, *std::move(body))) : SendError(body.status());
+}
+
+void HttpCall::Respond(HttpResponse response) {
+  ReleaseBody();
+  if (const auto send = std::exchange(send_response_, nullptr)) send(std::move(response));
+}
+
+void HttpCall::ReleaseBody() {
+  body_.reset();
+  connection_.ChargeInput(roles_, 0, charged_bytes_).IgnoreError();
+}
+
+}  // namespace flashvec

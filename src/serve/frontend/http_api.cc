@@ -1,0 +1,44 @@
+#include "serve/frontend/http_api.h"
+
+#include <utility>
+
+#include "flashvec/internal/peer.pb.h"
+#include "flashvec/v1/row_service.pb.h"
+#include "flashvec/v1/write_service.pb.h"
+#include "serve/json/request_json.h"
+#include "serve/json/response_json.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+template <typename Request>
+HttpMethod CreateMethod(std::string name, pb::NodeMethod number, Role role) {
+  const auto convert_request = [](std::string_view index,
+                                  std::string_view json) -> absl::StatusOr<std::string> {
+    Request request;
+    RETURN_IF_ERROR(ParseRequestJson(index, json, request));
+    return request.SerializeAsString();
+  };
+  return {std::move(name), static_cast<MethodNumber>(number), role, convert_request};
+}
+
+std::string FormatResponse(const google::protobuf::MessageLite& response) {
+  return FormatResponseJson(static_cast<const google::protobuf::Message&>(response));
+}
+
+}  // namespace
+
+std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, ThreadPool& pool) {
+  std::vector<HttpMethod> methods = {
+      CreateMethod<v1::SearchRequest>("search", pb::NODE_METHOD_SEARCH, Role::kQuery),
+      CreateMethod<v1::GetRequest>("get", pb::NODE_METHOD_GET, Role::kQuery),
+      CreateMethod<v1::WriteRequest>("upsert", pb::NODE_METHOD_UPSERT, Role::kWrite),
+      CreateMethod<v1::WriteRequest>("update", pb::NODE_METHOD_UPDATE, Role::kWrite),
+      CreateMethod<v1::WriteRequest>("delete", pb::NODE_METHOD_DELETE, Role::kWrite),
+      CreateMethod<v1::GetRevisionRequest>("get_revision", pb::NODE_METHOD_GET_REVISION,
+                                           Role::kQuery)};
+  return std::make_shared<HttpApi>(std::move(methods), FormatResponse, std::move(routes), &pool);
+}
+
+}  // namespace flashvec

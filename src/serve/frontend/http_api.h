@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "rpc/http/http_call.h"
+
+namespace flashvec {
+
+// Returns the methods of docs/http.md, and `routes`. See HttpApi for `pool`.
+std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, ThreadPool& pool);
+
+}  // namespace flashvec

@@ -1,0 +1,20 @@
+// The JSON form of the requests of flashvec.v1; see docs/http.md. Errors are INVALID_ARGUMENT.
+#pragma once
+
+#include <string_view>
+
+#include <absl/status/statusor.h>
+#include <google/protobuf/message.h>
+
+#include "flashvec/v1/search.pb.h"
+
+namespace flashvec {
+
+// `request` must be empty and have the field `index`, which `text` may repeat. An empty `text`
+// stands for an object without keys.
+absl::Status ParseRequestJson(std::string_view index, std::string_view text,
+                              google::protobuf::Message& request);
+
+absl::StatusOr<v1::Filter> ParseFilterJson(std::string_view text);
+
+}  // namespace flashvec
