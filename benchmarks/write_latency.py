@@ -47,7 +47,7 @@ def build_index(vectors: npt.NDArray[np.float32]) -> None:
 def poll_revisions(address: str, end_time: float) -> Samples:
     """Returns the time and the revision of each answer of one node."""
     samples = []
-    with flashvec.Client(address) as client:
+    with flashvec.Client(address, discover_nodes=False) as client:
         while time.monotonic() < end_time:
             result = client.search(INDEX, np.ones(DIMENSION), k=10, timeout=10)
             samples.append((time.monotonic(), result.revision))

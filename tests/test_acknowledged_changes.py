@@ -37,7 +37,7 @@ class ProbedIndex(ServedIndex):
 
     def read_state(self, node_name, query_index=0):
         """Returns None if the node does not answer."""
-        with flashvec.Client(self._get_address(node_name)) as client:
+        with flashvec.Client(self._get_address(node_name), discover_nodes=False) as client:
             try:
                 result = client.search(self.name, self.queries[query_index], K, timeout=1)
             except (flashvec.UnavailableError, flashvec.DeadlineExceededError):

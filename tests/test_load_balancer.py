@@ -18,7 +18,7 @@ def test_client_leaves_a_backend_that_refuses_every_query(start_cluster, tmp_pat
     with (
         ThreadPoolExecutor() as executor,
         TcpProxy(first_address) as load_balancer,
-        flashvec.Client(load_balancer.address) as client,
+        flashvec.Client(load_balancer.address, discover_nodes=False) as client,
     ):
         expected_ids = client.search("items", query, 10, timeout=60).ids.tolist()
         load_balancer.target = tuple(second_address.split(":"))

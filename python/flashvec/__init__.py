@@ -21,7 +21,7 @@ from flashvec._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from flashvec._messages import SearchOptions, SearchResult
+from flashvec._messages import SearchCost, SearchOptions, SearchResult
 from flashvec._rows import GetOptions, Rows
 from flashvec._writes import WriteOptions
 
@@ -40,6 +40,7 @@ __all__ = [
     "PermissionDeniedError",
     "ResourceExhaustedError",
     "Rows",
+    "SearchCost",
     "SearchOptions",
     "SearchResult",
     "UnauthenticatedError",

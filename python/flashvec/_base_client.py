@@ -34,21 +34,24 @@ class BaseClient:
         write_token: str | None = None,
         tls_ca_file: PathLike | None = None,
         allow_insecure: bool = False,
+        discover_nodes: bool = True,
     ) -> None:
-        """`addresses` are the native or gRPC "host:port" of the nodes. Any node answers any query,
-        but those that hold its lists answer fastest, so list them all.
+        """`addresses` are the "host:port" of one or more nodes, or of a TCP load balancer. With
+        `discover_nodes`, the client also uses the other nodes, at their advertised addresses.
 
         Connections use TLS if `tls_ca_file` is given. Without it, an address other than loopback
         needs `allow_insecure`. Writes present `write_token`, or else `token`.
         """
         credentials = Credentials(token, tls_ca_file, allow_insecure)
-        self._native_client = NativeClient(list_addresses(addresses), credentials, write_token)
+        self._native_client = NativeClient(
+            list_addresses(addresses), credentials, write_token, discover_nodes
+        )
         weakref.finalize(self, self._native_client.close)
         self._connect_deadline = time.monotonic() + _CONNECT_TIMEOUT_SECONDS
         self._finish_initialization()
 
     @classmethod
-    def from_config(cls, *paths: PathLike) -> Self:
+    def from_config(cls, *paths: PathLike, discover_nodes: bool = True) -> Self:
         """Reads the nodes' addresses and `[security]` from TOML files or FLASHVEC_CONFIG."""
         settings = read_config(paths)
         addresses = settings.get("cluster.grpc_addresses") or settings.get(
@@ -59,7 +62,12 @@ class BaseClient:
                 "the configuration must set cluster.grpc_addresses or cluster.native_addresses"
             )
         security = get_security_arguments(settings, ("query", "cluster", "admin", "write"))
-        return cls(addresses, write_token=settings.get("security.write_token"), **security)
+        return cls(
+            addresses,
+            write_token=settings.get("security.write_token"),
+            discover_nodes=discover_nodes,
+            **security,
+        )
 
     def _finish_initialization(self) -> None:
         raise NotImplementedError

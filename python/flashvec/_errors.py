@@ -14,9 +14,14 @@ FAILOVER_CODES = (
 
 
 class FlashvecError(Exception):
-    """The base of all errors. `code` is the name of the gRPC status code."""
+    """The base of all errors. `code` is the name of the gRPC status code.
+
+    `is_retryable` says whether repeating the call unchanged, after a backoff, can succeed. A write
+    or a command must then have the same `request_id`.
+    """
 
     code = "UNKNOWN"
+    is_retryable = False
 
 
 class InvalidArgumentError(FlashvecError, ValueError):
@@ -47,12 +52,14 @@ class DeadlineExceededError(FlashvecError, TimeoutError):
     """There was no complete answer within the timeout."""
 
     code = "DEADLINE_EXCEEDED"
+    is_retryable = True
 
 
 class UnavailableError(FlashvecError):
     """No node, replica or controller could be reached."""
 
     code = "UNAVAILABLE"
+    is_retryable = True
 
 
 class UnauthenticatedError(FlashvecError):
@@ -85,4 +92,5 @@ _ERROR_TYPES = {error_type.code: error_type for error_type in FlashvecError.__su
 def make_error(code: grpc.StatusCode, message: str | None) -> FlashvecError:
     error = _ERROR_TYPES.get(code.name, FlashvecError)(message)
     error.code = code.name
+    error.is_retryable |= code == grpc.StatusCode.UNKNOWN
     return error

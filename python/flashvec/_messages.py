@@ -62,6 +62,17 @@ class SearchOptions(TypedDict, total=False):
     allow_below_target: bool
 
 
+@dataclass(frozen=True)
+class SearchCost:
+    """What one answer cost the cluster. Unlike the answer itself, it varies between calls."""
+
+    lists_scanned: int = 0
+    drive_reads: int = 0
+    drive_bytes_read: int = 0
+    # The nodes that worked on the query.
+    node_count: int = 0
+
+
 @dataclass(frozen=True, eq=False)
 class SearchResult:
     """A complete answer from one published version, nearest first."""
@@ -81,6 +92,7 @@ class SearchResult:
     # By name, a value for each id. The dtype is object for strings and lists, and beside a null,
     # which is None.
     attributes: dict[str, npt.NDArray[Any]] = field(default_factory=dict)
+    cost: SearchCost = SearchCost()
 
 
 RawSearchRequest = derive_raw_message_type(search_pb2.SearchRequest)

@@ -15,7 +15,7 @@ import numpy.typing as npt
 
 from flashvec._connection import Credentials
 from flashvec._errors import STATUS_CODES, FlashvecError, InvalidArgumentError, make_error
-from flashvec._messages import SearchResult
+from flashvec._messages import SearchCost, SearchResult
 from flashvec._returned_attributes import decode_attributes
 from flashvec._rows import EncodedGet, Rows
 from flashvec._writes import EncodedWrite
@@ -47,6 +47,11 @@ class _Completion(ctypes.Structure):
         ("dimension", c_uint64),
         ("found", c_void_p),
         ("vectors", c_void_p),
+        ("lists_scanned", c_uint64),
+        ("drive_reads", c_uint64),
+        ("drive_bytes_read", c_uint64),
+        ("node_count", c_uint64),
+        ("is_retryable", c_bool),
         ("has_signed_ids", c_bool),
         ("is_below_target", c_bool),
         ("is_write", c_bool),
@@ -57,7 +62,17 @@ class _Completion(ctypes.Structure):
 _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "FlashvecCreateClient": (
         c_void_p,
-        [POINTER(c_char_p), c_size_t, c_char_p, c_char_p, c_char_p, c_bool, c_char_p, c_size_t],
+        [
+            POINTER(c_char_p),
+            c_size_t,
+            c_char_p,
+            c_char_p,
+            c_char_p,
+            c_bool,
+            c_bool,
+            c_char_p,
+            c_size_t,
+        ],
     ),
     "FlashvecCloseClient": (None, [c_void_p]),
     "FlashvecDestroyClient": (None, [c_void_p]),
@@ -101,7 +116,9 @@ def _decode_attributes(completion: _Completion) -> dict[str, npt.NDArray[Any]]:
 def _convert_completion(completion: _Completion) -> Outcome:
     if completion.code != 0:
         message = completion.error_message.decode(errors="replace")
-        return make_error(STATUS_CODES[completion.code], message)
+        error = make_error(STATUS_CODES[completion.code], message)
+        error.is_retryable = completion.is_retryable
+        return error
     if completion.is_write:
         return int(completion.revision)
     if completion.dimension > 0:
@@ -125,6 +142,12 @@ def _convert_completion(completion: _Completion) -> Outcome:
         revision=completion.revision,
         is_below_target=completion.is_below_target,
         attributes=_decode_attributes(completion),
+        cost=SearchCost(
+            lists_scanned=completion.lists_scanned,
+            drive_reads=completion.drive_reads,
+            drive_bytes_read=completion.drive_bytes_read,
+            node_count=completion.node_count,
+        ),
     )
 
 
@@ -168,7 +191,11 @@ class NativeClient:
     """Owns a flashvec::Client. Thread-safe, and callable from a signal handler."""
 
     def __init__(
-        self, addresses: Sequence[str], credentials: Credentials, write_token: str | None
+        self,
+        addresses: Sequence[str],
+        credentials: Credentials,
+        write_token: str | None,
+        discover_nodes: bool,
     ) -> None:
         self._library = _load_library()
         self._process_id = os.getpid()
@@ -180,6 +207,7 @@ class NativeClient:
             (write_token or "").encode(),
             os.fsencode(credentials.tls_ca_file or ""),
             credentials.allow_insecure,
+            discover_nodes,
             error,
             len(error),
         )

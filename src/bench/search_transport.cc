@@ -113,13 +113,15 @@ absl::StatusOr<std::unique_ptr<Client>> CreateClient(const std::vector<std::stri
                                                      const Security& security,
                                                      size_t thread_count) {
   try {
-    return std::make_unique<Client>(
-        ClientOptions{.addresses = addresses,
-                      .token = security.GetToken(Role::kQuery),
-                      .tls_ca_file = security.options().tls_ca_file,
-                      .allow_insecure = security.options().allow_insecure,
-                      .thread_count = thread_count,
-                      .write_token = security.GetToken(Role::kWrite)});
+    return std::make_unique<Client>(ClientOptions{
+        .addresses = addresses,
+        .token = security.GetToken(Role::kQuery),
+        .tls_ca_file = security.options().tls_ca_file,
+        .allow_insecure = security.options().allow_insecure,
+        .thread_count = thread_count,
+        .write_token = security.GetToken(Role::kWrite),
+        // The caller has the addresses from the controller, or those that the user has chosen.
+        .discover_nodes = false});
   } catch (const std::invalid_argument& error) {
     return absl::InvalidArgumentError(error.what());
   }

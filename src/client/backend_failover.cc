@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 
-#include "flashvec/internal/client_routing.pb.h"
 #include "flashvec/internal/peer.pb.h"
 
 namespace flashvec {
@@ -19,14 +18,14 @@ constexpr Duration kReplacementPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
-Task<std::optional<NodeKey>> FetchNodeKey(Dispatcher& dispatcher, NodeIndex node,
-                                          TimePoint deadline) {
+Task<std::optional<pb::GetNodeKeyResponse>> FetchNodeIdentity(Dispatcher& dispatcher,
+                                                              NodeIndex node, TimePoint deadline) {
   pb::GetNodeKeyRequest request;
   pb::GetNodeKeyResponse response;
   const CallResult result = co_await dispatcher.Call(
       {.method = pb::NODE_METHOD_GET_NODE_KEY, .replicas = {&node, 1}, .deadline = deadline},
       request, response);
-  co_return result.status.ok() ? std::optional(response.node_key()) : std::nullopt;
+  co_return result.status.ok() ? std::optional(response) : std::nullopt;
 }
 
 Task<CallResult> BackendFailover::CallSearch(CallOptions options, v1::SearchRequest& request,
@@ -78,9 +77,9 @@ Task<> BackendFailover::ReplaceRefusingConnection() {
     auto channel = create_channel_(dispatcher_.FindChannel(probed_node_)->address());
     if (!channel.ok()) break;
     dispatcher_.SetChannel(candidate, *std::move(channel));
-    const auto refusing_key = co_await FetchNodeKey(dispatcher_, probed_node_, deadline);
-    const auto candidate_key = co_await FetchNodeKey(dispatcher_, candidate, deadline);
-    if (!candidate_key || candidate_key == refusing_key) continue;
+    const auto refusing = co_await FetchNodeIdentity(dispatcher_, probed_node_, deadline);
+    const auto other = co_await FetchNodeIdentity(dispatcher_, candidate, deadline);
+    if (!other || (refusing && other->node_key() == refusing->node_key())) continue;
     dispatcher_.SwapChannels(probed_node_, candidate);
     last_replaced_node_ = probed_node_;
     ++replacement_count_;

@@ -13,13 +13,14 @@
 
 #include "dispatch/cache_replica_table.h"
 #include "dispatch/dispatcher.h"
+#include "flashvec/internal/client_routing.pb.h"
 #include "flashvec/v1/search.pb.h"
 
 namespace flashvec {
 
-// Returns the key of the node that the channel of `node` is connected to, or nullopt on any error.
-Task<std::optional<NodeKey>> FetchNodeKey(Dispatcher& dispatcher, NodeIndex node,
-                                          TimePoint deadline);
+// Asks the node that the channel of `node` is connected to. Returns nullopt on any error.
+Task<std::optional<pb::GetNodeKeyResponse>> FetchNodeIdentity(Dispatcher& dispatcher,
+                                                              NodeIndex node, TimePoint deadline);
 
 // A node that refuses every query keeps its connections open, so a load balancer cannot move them.
 // When a search has no other node left, this opens a second connection to the address of a refusing

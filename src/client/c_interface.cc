@@ -67,6 +67,11 @@ struct Completion {
   uint64_t dimension;
   const uint8_t* found;
   const float* vectors;
+  uint64_t lists_scanned;
+  uint64_t drive_reads;
+  uint64_t drive_bytes_read;
+  uint64_t node_count;
+  bool is_retryable;
   bool has_signed_ids;
   bool is_below_target;
   bool is_write;
@@ -77,8 +82,8 @@ extern "C" {
 // On failure, returns null and writes the message to `error`, which must be filled with zeros.
 ClientHandle* FlashvecCreateClient(const char* const* addresses, size_t address_count,
                                    const char* token, const char* write_token,
-                                   const char* tls_ca_file, bool allow_insecure, char* error,
-                                   size_t error_size) {
+                                   const char* tls_ca_file, bool allow_insecure,
+                                   bool discover_nodes, char* error, size_t error_size) {
   // No node knows a shorter token, so one that requires a token answers UNAUTHENTICATED.
   if (std::string_view(token).size() < kMinTokenBytes) token = "";
   if (std::string_view(write_token).size() < kMinTokenBytes) write_token = "";
@@ -88,7 +93,8 @@ ClientHandle* FlashvecCreateClient(const char* const* addresses, size_t address_
                                               .token = token,
                                               .tls_ca_file = tls_ca_file,
                                               .allow_insecure = allow_insecure,
-                                              .write_token = write_token})};
+                                              .write_token = write_token,
+                                              .discover_nodes = discover_nodes})};
   } catch (const std::exception& exception) {
     std::string_view(exception.what()).copy(error, error_size - 1);
     return nullptr;
@@ -135,6 +141,7 @@ bool FlashvecStartGet(ClientHandle* handle, const char* request, size_t request_
     queue->PushEntry({.tag = tag,
                       .result = {.code = rows.code,
                                  .error_message = rows.error_message,
+                                 .is_retryable = rows.is_retryable,
                                  .version = rows.version,
                                  .epoch = rows.epoch,
                                  .denylist_revision = rows.denylist_revision,
@@ -157,6 +164,7 @@ bool FlashvecStartWrite(ClientHandle* handle, WriteOperation operation, const ch
     queue->PushEntry({.tag = tag,
                       .result = {.code = result.code,
                                  .error_message = result.error_message,
+                                 .is_retryable = result.is_retryable,
                                  .revision = result.revision},
                       .is_write = true});
   };
@@ -187,6 +195,11 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
                  .dimension = dimension,
                  .found = found.data(),
                  .vectors = vectors.data(),
+                 .lists_scanned = result.lists_scanned,
+                 .drive_reads = result.drive_reads,
+                 .drive_bytes_read = result.drive_bytes_read,
+                 .node_count = result.node_count,
+                 .is_retryable = result.is_retryable,
                  .has_signed_ids = result.has_signed_ids,
                  .is_below_target = result.is_below_target,
                  .is_write = is_write};

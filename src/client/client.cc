@@ -78,7 +78,8 @@ struct Client::State {
     }
     routes.emplace(options, security);
     while (threads.size() < options.thread_count) {
-      ASSIGN_OR_RETURN(auto thread, ClientThread::Start(options, security, *routes));
+      ASSIGN_OR_RETURN(auto thread, ClientThread::Start(options, security, *routes,
+                                                        /*reports_addresses=*/threads.empty()));
       threads.push_back(std::move(thread));
     }
     write_sender = std::make_unique<WriteSender>(options, write_security, *routes);
@@ -146,6 +147,7 @@ SearchResult Client::Search(const SearchQuery& query) {
   if (!result.ok() || Clock::now() <= deadline) return result;
   return {.code = ErrorCode::kDeadlineExceeded,
           .error_message = "no answer within the timeout",
+          .is_retryable = true,
           .attempt_count = result.attempt_count};
 }
 

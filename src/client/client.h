@@ -41,8 +41,7 @@ enum class ErrorCode {
 std::string GetErrorCodeName(ErrorCode code);
 
 struct ClientOptions {
-  // The native "host:port" addresses of the nodes. Any node answers any query, but the nodes that
-  // hold its lists answer fastest, so list them all. The client contacts no other address.
+  // The "host:port" of one or more nodes, or of a TCP load balancer before them.
   std::vector<std::string> addresses;
   std::string token;
   // PEM certificates that sign the nodes' certificates. If set, connections use TLS.
@@ -59,6 +58,9 @@ struct ClientOptions {
   size_t max_routing_table_bytes = size_t{256} << 20;
   // Presented for writes. Empty selects `token`.
   std::string write_token;
+  // Also uses the nodes that `addresses` do not lead to, at their advertised addresses and under
+  // the same TLS rules. Otherwise the client contacts no other address.
+  bool discover_nodes = true;
 };
 
 enum class SearchPriority {
@@ -154,6 +156,8 @@ struct SearchQuery {
 struct SearchResult {
   ErrorCode code = ErrorCode::kOk;
   std::string error_message;
+  // Whether repeating the call unchanged, after a backoff, can succeed.
+  bool is_retryable = false;
 
   // Nearest first.
   std::vector<uint64_t> ids;
@@ -205,6 +209,8 @@ struct GetQuery {
 struct GetResult {
   ErrorCode code = ErrorCode::kOk;
   std::string error_message;
+  // Whether repeating the call unchanged, after a backoff, can succeed.
+  bool is_retryable = false;
   // 0 for an absent, deleted or denied id, whose vector is zero and whose attributes are null.
   std::vector<uint8_t> found;
   uint32_t dimension = 0;
@@ -257,6 +263,8 @@ struct WriteBatch {
 struct WriteResult {
   ErrorCode code = ErrorCode::kOk;
   std::string error_message;
+  // Whether repeating the call unchanged, after a backoff, can succeed.
+  bool is_retryable = false;
   // The write is durable, and every later query of this client includes it.
   uint64_t revision = 0;
   // Requests sent for this call, including retries.
@@ -281,7 +289,7 @@ class Client {
   // Optional: it keeps connection set-up out of the first queries' timeouts.
   bool WaitUntilConnected(std::chrono::milliseconds timeout);
 
-  // Whether the first attempt to reach some node has neither succeeded nor failed yet.
+  // Whether the first attempt to reach some listed address has neither succeeded nor failed yet.
   bool IsConnecting() const;
 
   // Waits until the queries of `index`, `model_tag` and `version` are routed, or their table is

@@ -21,9 +21,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// Another node may take over an address.
-constexpr Duration kNodeKeyLifetime = std::chrono::seconds(5);
-constexpr Duration kNodeKeyRetryDelay = milliseconds(100);
 constexpr RpcChannelOptions kChannelOptions = {.role = Role::kQuery};
 
 // A timer fires late, so it is set early enough for the error to arrive by the deadline.
@@ -39,22 +36,25 @@ ClientThread::ClientThread(const ClientOptions& options,
                            const std::shared_ptr<const Security>& security, RouteDirectory& routes)
     : max_pending_query_count_(options.max_pending_query_count / options.thread_count),
       routes_(routes),
-      backend_failover_(loop_, dispatcher_, options.addresses.size(),
-                        [this, security](const std::string& address) {
-                          return RpcChannel::Create(context_, address, security, kChannelOptions);
-                        }) {}
+      backend_failover_(loop_, dispatcher_, options.addresses.size(), BindChannelFactory(security)),
+      nodes_(loop_, dispatcher_, BindChannelFactory(security)) {}
+
+BackendFailover::ChannelFactory ClientThread::BindChannelFactory(
+    std::shared_ptr<const Security> security) {
+  return [this, security = std::move(security)](const std::string& address) {
+    return RpcChannel::Create(context_, address, security, kChannelOptions);
+  };
+}
 
 absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
     const ClientOptions& options, const std::shared_ptr<const Security>& security,
-    RouteDirectory& routes) {
+    RouteDirectory& routes, bool reports_addresses) {
   std::unique_ptr<ClientThread> thread(new ClientThread(options, security, routes));
-  for (NodeIndex node = 0; node < options.addresses.size(); ++node) {
-    ASSIGN_OR_RETURN(auto channel, RpcChannel::Create(thread->context_, options.addresses[node],
-                                                      security, kChannelOptions));
-    thread->dispatcher_.SetChannel(node, std::move(channel));
-    thread->all_nodes_.push_back(node);
-    thread->node_keys_.emplace_back();
-    thread->node_key_trackers_.AddTask(thread->TrackNodeKey(node));
+  RETURN_IF_ERROR(thread->nodes_.AddListedAddresses(options.addresses));
+  if (options.discover_nodes) {
+    thread->nodes_.StartDiscovery([&routes, reports_addresses](std::vector<std::string> addresses) {
+      if (reports_addresses) routes.SetDiscoveredAddresses(std::move(addresses));
+    });
   }
   // The timers of the channels keep the context running.
   thread->thread_ = std::jthread([&context = thread->context_] { context.run(); });
@@ -70,7 +70,8 @@ void ClientThread::CancelQueries() {
 }
 
 bool ClientThread::CheckAllNodes(const std::function<bool(NodeIndex)>& predicate) {
-  std::packaged_task<bool()> check([&] { return std::ranges::all_of(all_nodes_, predicate); });
+  std::packaged_task<bool()> check(
+      [&] { return std::ranges::all_of(*nodes_.GetNodes(), predicate); });
   return asio::post(context_, std::move(check)).get();
 }
 
@@ -81,17 +82,9 @@ bool ClientThread::IsFullyConnected() {
 
 bool ClientThread::AreNodesIdentified() {
   return CheckAllNodes([this](NodeIndex node) {
-    return node_keys_[node] || dispatcher_.GetHealth(node) == Health::kDisconnected;
+    return !nodes_.IsDiscovering() &&
+           (nodes_.GetKey(node) || dispatcher_.GetHealth(node) == Health::kDisconnected);
   });
-}
-
-Task<> ClientThread::TrackNodeKey(NodeIndex node) {
-  for (bool is_first_attempt = true;; is_first_attempt = false) {
-    const auto key = co_await FetchNodeKey(dispatcher_, node, loop_.GetTime() + kNodeKeyLifetime);
-    if (key) node_keys_[node] = key;
-    if (is_first_attempt) ++attempted_node_count_;
-    co_await loop_.SleepFor(key ? kNodeKeyLifetime : kNodeKeyRetryDelay);
-  }
 }
 
 absl::Status ClientThread::AdmitRequest(const absl::Status& validity) const {
@@ -114,15 +107,16 @@ void ClientThread::Search(v1::SearchRequest request, Route route, TimePoint dead
 
 Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
                               ResultCallback on_result) {
+  const auto all_nodes = nodes_.GetNodes();
   absl::InlinedVector<NodeIndex, 8> replicas;
-  for (const NodeIndex node : all_nodes_) {
-    if (absl::c_contains(route.replicas, node_keys_[node])) replicas.push_back(node);
+  for (const NodeIndex node : *all_nodes) {
+    if (absl::c_contains(route.replicas, nodes_.GetKey(node))) replicas.push_back(node);
   }
   absl::Cleanup report_cancellation = [&] { on_result(CreateErrorResult(CreateCancelledError())); };
   v1::SearchResponse response;
   const CallOptions options{.method = pb::NODE_METHOD_SEARCH,
                             .replicas = replicas,
-                            .fallback_nodes = all_nodes_,
+                            .fallback_nodes = *all_nodes,
                             .deadline = GetExpiryTime(loop_.GetTime(), deadline),
                             .waits_for_failover = true};
   const CallResult call = co_await backend_failover_.CallSearch(options, request, response);
@@ -169,8 +163,9 @@ Task<> ClientThread::RunGet(v1::GetRequest request, TimePoint deadline,
 
 Task<absl::StatusOr<v1::GetResponse>> ClientThread::FetchRows(v1::GetRequest request,
                                                               TimePoint deadline) {
+  const auto all_nodes = nodes_.GetNodes();
   const CallOptions options{.method = pb::NODE_METHOD_GET,
-                            .fallback_nodes = all_nodes_,
+                            .fallback_nodes = *all_nodes,
                             .deadline = deadline,
                             .waits_for_failover = true};
   v1::GetResponse response;

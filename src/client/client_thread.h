@@ -11,6 +11,7 @@
 
 #include "client/backend_failover.h"
 #include "client/get_messages.h"
+#include "client/node_set.h"
 #include "client/route_directory.h"
 
 namespace flashvec {
@@ -20,10 +21,10 @@ class ClientThread {
  public:
   using ResultCallback = std::function<void(SearchResult)>;
 
-  // `routes` must outlive the thread.
+  // `routes` must outlive the thread. With `reports_addresses`, it receives the discovered ones.
   static absl::StatusOr<std::unique_ptr<ClientThread>> Start(
       const ClientOptions& options, const std::shared_ptr<const Security>& security,
-      RouteDirectory& routes);
+      RouteDirectory& routes, bool reports_addresses);
 
   // Joins the thread; CancelQueries must have been called.
   ~ClientThread() {
@@ -35,11 +36,11 @@ class ClientThread {
 
   void Search(v1::SearchRequest request, Route route, TimePoint deadline, ResultCallback on_result);
 
-  bool IsConnecting() const { return attempted_node_count_ < all_nodes_.size(); }
+  bool IsConnecting() const { return nodes_.IsConnecting(); }
 
   // Both block for one turn of the event loop.
   bool IsFullyConnected();
-  // Whether the key of every connected node is known.
+  // Whether the nodes are discovered, and the key of every connected one is known.
   bool AreNodesIdentified();
 
   void Get(v1::GetRequest request, TimePoint deadline, std::function<void(GetResult)> on_result);
@@ -57,7 +58,7 @@ class ClientThread {
                   ResultCallback on_result);
   SearchResult AcceptAnswer(const v1::SearchRequest& request, const Route& route,
                             const v1::SearchResponse& response);
-  Task<> TrackNodeKey(NodeIndex node);
+  BackendFailover::ChannelFactory BindChannelFactory(std::shared_ptr<const Security> security);
   bool CheckAllNodes(const std::function<bool(NodeIndex)>& predicate);
 
   const size_t max_pending_query_count_;
@@ -68,11 +69,7 @@ class ClientThread {
   Dispatcher dispatcher_{loop_, std::random_device()()};
   BackendFailover backend_failover_;
   bool is_cancelled_ = false;
-  // 0, 1, ..., and the key of the node that last answered at each address.
-  std::vector<NodeIndex> all_nodes_;
-  std::vector<std::optional<NodeKey>> node_keys_;
-  std::atomic<size_t> attempted_node_count_ = 0;
-  TaskGroup node_key_trackers_;
+  NodeSet nodes_;
   TaskGroup queries_;
   std::jthread thread_;
 };

@@ -6,6 +6,7 @@
 #include <absl/status/status.h>
 
 #include "client/client.h"
+#include "rpc/retryable.h"
 
 namespace flashvec {
 
@@ -20,7 +21,8 @@ Result CreateErrorResult(const absl::Status& error) {
       kUnavailable, kUnauthenticated};
   const auto code = static_cast<ErrorCode>(error.code());
   return {.code = absl::c_contains(kPublicCodes, code) ? code : kInternal,
-          .error_message = std::string(error.message())};
+          .error_message = std::string(error.message()),
+          .is_retryable = CanRetrySucceed(error)};
 }
 
 }  // namespace flashvec

@@ -110,6 +110,18 @@ void RouteDirectory::RecordRevision(const std::string& index, uint64_t revision)
   highest_revision = std::max(highest_revision, revision);
 }
 
+void RouteDirectory::SetDiscoveredAddresses(std::vector<std::string> addresses) {
+  const std::lock_guard lock(mutex_);
+  discovered_addresses_ = std::move(addresses);
+}
+
+std::vector<std::string> RouteDirectory::ListAddresses() {
+  std::vector<std::string> addresses = options_.addresses;
+  const std::lock_guard lock(mutex_);
+  addresses.insert(addresses.end(), discovered_addresses_.begin(), discovered_addresses_.end());
+  return addresses;
+}
+
 void RouteDirectory::RequestRefresh(VersionSelector selector) {
   asio::post(context_, [this, selector = std::move(selector)] {
     std::unique_lock lock(mutex_);
@@ -210,7 +222,8 @@ Task<absl::Status> RouteDirectory::CallNode(MethodNumber method, Request& reques
                                             Dispatcher::Message& response) {
   const NodeIndex node = 0;
   if (dispatcher_.FindChannel(node) == nullptr) {
-    const auto& address = options_.addresses[next_address_index_++ % options_.addresses.size()];
+    const std::vector<std::string> addresses = ListAddresses();
+    const std::string& address = addresses[next_address_index_++ % addresses.size()];
     CO_ASSIGN_OR_RETURN(auto channel,
                         RpcChannel::Create(context_, address, security_, {.role = Role::kQuery}));
     dispatcher_.SetChannel(node, std::move(channel));

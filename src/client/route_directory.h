@@ -10,6 +10,7 @@
 #include <string>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "client/client.h"
 #include "dispatch/async/asio_event_loop.h"
@@ -63,6 +64,10 @@ class RouteDirectory {
   void RecordRevision(const std::string& index, uint64_t revision);
   std::pair<uint64_t, uint64_t> GetEpochAndRevision(const std::string& index);
 
+  // Replaces the addresses that ListAddresses returns after the listed ones.
+  void SetDiscoveredAddresses(std::vector<std::string> addresses);
+  std::vector<std::string> ListAddresses();
+
   // Reads the placement at once, and from then on periodically while requests have `selector`.
   void RequestRefresh(VersionSelector selector);
 
@@ -111,6 +116,7 @@ class RouteDirectory {
   absl::flat_hash_map<std::string, uint64_t> epochs_;
   // The highest revision. Like the epoch, it continues if the index is dropped and built again.
   absl::flat_hash_map<std::string, uint64_t> revisions_;
+  std::vector<std::string> discovered_addresses_;
   // Only `thread_` inserts and erases elements.
   std::map<VersionSelector, Entry> entries_;
 

@@ -36,7 +36,7 @@ MethodNumber GetMethod(WriteOperation operation) {
   return operation == WriteOperation::kDelete ? pb::NODE_METHOD_DELETE : pb::NODE_METHOD_UPDATE;
 }
 
-bool IsRetryable(const absl::Status& status) {
+bool IsTransient(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
 }
 
@@ -48,7 +48,7 @@ bool HasRows(const v1::WriteRequest& request) {
 absl::Status CreateUnknownOutcomeError(const absl::Status& cause, const v1::WriteRequest& request) {
   if (!HasRows(request)) return cause;
   return {
-      IsRetryable(cause) || absl::IsCancelled(cause) ? cause.code() : absl::StatusCode::kUnknown,
+      IsTransient(cause) || absl::IsCancelled(cause) ? cause.code() : absl::StatusCode::kUnknown,
       absl::StrFormat("the outcome of request_id '%s' is unknown: %s", request.request_id(),
                       cause.message())};
 }
@@ -59,8 +59,7 @@ absl::Status CreateCancelledError() { return absl::CancelledError("the client wa
 
 WriteSender::WriteSender(const ClientOptions& options, std::shared_ptr<const Security> security,
                          RouteDirectory& routes)
-    : addresses_(options.addresses),
-      max_pending_count_(options.max_pending_query_count),
+    : max_pending_count_(options.max_pending_query_count),
       security_(std::move(security)),
       routes_(routes),
       thread_([this, work_guard = asio::make_work_guard(context_)] { context_.run(); }) {}
@@ -88,17 +87,24 @@ void WriteSender::SendWrite(WriteOperation operation, v1::WriteRequest request, 
           absl::ResourceExhaustedError("the client has max_pending_query_count pending writes"));
     }
     if (!status.ok()) return on_result(CreateErrorResult<WriteResult>(status));
-    if (all_nodes_.empty()) ConnectToNodes();
     writes_.AddTask(RunWrite(std::move(write), std::move(on_result)));
   });
 }
 
-void WriteSender::ConnectToNodes() {
-  for (NodeIndex node = 0; node < addresses_.size(); ++node) {
-    dispatcher_.SetChannel(
-        node, RpcChannel::Create(context_, addresses_[node], security_, kChannelOptions).value());
-    all_nodes_.push_back(node);
+std::vector<NodeIndex> WriteSender::ConnectToNodes() {
+  std::map<std::string, NodeIndex> unused_nodes = std::exchange(nodes_, {});
+  std::vector<NodeIndex> nodes;
+  for (const std::string& address : routes_.ListAddresses()) {
+    nodes_.insert(unused_nodes.extract(address));
+    const auto [entry, is_new] = nodes_.try_emplace(address, next_node_);
+    if (is_new) {
+      dispatcher_.SetChannel(
+          next_node_++, RpcChannel::Create(context_, address, security_, kChannelOptions).value());
+    }
+    nodes.push_back(entry->second);
   }
+  for (const auto& [address, node] : unused_nodes) dispatcher_.SetChannel(node, nullptr);
+  return nodes;
 }
 
 Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
@@ -107,7 +113,7 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
         CreateUnknownOutcomeError(CreateCancelledError(), write.request)));
   };
   absl::Status status = co_await DispatchWrite(write);
-  for (uint64_t retry_count = 0; IsRetryable(status); ++retry_count) {
+  for (uint64_t retry_count = 0; IsTransient(status); ++retry_count) {
     const Duration delay = ComputeBackoff(kMinRetryDelay, kMaxRetryDelay, retry_count);
     if (loop_.GetTime() + delay >= write.deadline) break;
     co_await loop_.SleepFor(delay);
@@ -129,14 +135,15 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
 }
 
 Task<absl::Status> WriteSender::DispatchWrite(PendingWrite& write) {
+  const std::vector<NodeIndex> all_nodes = ConnectToNodes();
   // Without `replicas`, RESOURCE_EXHAUSTED is not retried: it concerns the index, not the node.
   CallOptions options{
-      .fallback_nodes = all_nodes_, .deadline = write.deadline, .allows_hedging = false};
+      .fallback_nodes = all_nodes, .deadline = write.deadline, .allows_hedging = false};
   const auto is_disconnected = [this](NodeIndex node) {
     return dispatcher_.GetHealth(node) == Health::kDisconnected;
   };
   // A request without effects waits for the connection, so a failure leaves no unknown outcome.
-  if (std::ranges::all_of(all_nodes_, is_disconnected)) {
+  if (std::ranges::all_of(all_nodes, is_disconnected)) {
     pb::GetNodeKeyRequest request;
     pb::GetNodeKeyResponse response;
     options.method = pb::NODE_METHOD_GET_NODE_KEY;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <random>
 #include <thread>
@@ -19,8 +20,8 @@ class WriteSender {
  public:
   using ResultCallback = std::function<void(WriteResult)>;
 
-  // `options.addresses` are valid for `security`, whose query token is presented. `routes` receives
-  // each revision before its callback runs, and must outlive this object.
+  // The addresses of `routes` are valid for `security`, whose query token is presented. `routes`
+  // receives each revision before its callback runs, and must outlive this object.
   WriteSender(const ClientOptions& options, std::shared_ptr<const Security> security,
               RouteDirectory& routes);
 
@@ -46,12 +47,12 @@ class WriteSender {
     uint64_t revision = 0;
   };
 
-  void ConnectToNodes();
+  // Opens and closes channels to match the addresses of `routes_`, and returns their nodes.
+  std::vector<NodeIndex> ConnectToNodes();
   Task<> RunWrite(PendingWrite write, ResultCallback on_result);
   // Makes one call of the dispatcher, which tries up to three nodes.
   Task<absl::Status> DispatchWrite(PendingWrite& write);
 
-  const std::vector<std::string> addresses_;
   const size_t max_pending_count_;
   const std::shared_ptr<const Security> security_;
   RouteDirectory& routes_;
@@ -59,8 +60,9 @@ class WriteSender {
   asio::io_context context_{1};
   AsioEventLoop loop_{context_};
   Dispatcher dispatcher_{loop_, std::random_device()()};
-  // 0, 1, ...; empty before the first call.
-  std::vector<NodeIndex> all_nodes_;
+  // By address. No index is used twice.
+  std::map<std::string, NodeIndex> nodes_;
+  NodeIndex next_node_ = 0;
   bool is_cancelled_ = false;
   TaskGroup writes_;
   std::jthread thread_;

@@ -119,6 +119,7 @@ class Cluster:
             self.read_config(node_name)["node"]["grpc_address"],
             token=security.get("query_token"),
             tls_ca_file=security.get("tls_ca_file"),
+            discover_nodes=False,
         )
         return self._cleanup.enter_context(client)
 

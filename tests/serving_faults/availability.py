@@ -84,7 +84,7 @@ def check_bursts_beside_a_refusing_node(cluster, index):
             return "serving lease" in str(error)
         return False
 
-    with flashvec.Client(addresses) as client:
+    with flashvec.Client(addresses, discover_nodes=False) as client:
         index.check_query(client, 0)
         with partition_from_lease_grantors(cluster, "node0", None):
             wait_until(is_node_refusing)

@@ -7,6 +7,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "rpc/retryable.h"
 #include "util/random_id.h"
 
 namespace flashvec {
@@ -56,19 +57,19 @@ absl::Status CheckRankingLimit(const RequestPlan& plan, const Query& query) {
   for (const QueryPlan* vector_plan : plan.active_plans()) {
     if (!vector_plan->planner().ExceedsRankingLimit()) continue;
     const CostCause cause = FindCostCause(query.request, vector_plan->planned_removed_count());
-    return absl::ResourceExhaustedError(
+    return MarkNotRetryable(absl::ResourceExhaustedError(
         absl::StrFormat("%s needs more than the nearest %d lists for the recall target; %s",
-                        cause.subject, kMaxRankedListCount, cause.remedies));
+                        cause.subject, kMaxRankedListCount, cause.remedies)));
   }
   return absl::OkStatus();
 }
 
 absl::Status CheckDepthLimit(const RequestPlan& plan, const Query& query) {
   if (!plan.exceeds_depth_limit()) return absl::OkStatus();
-  return absl::ResourceExhaustedError(absl::StrFormat(
+  return MarkNotRetryable(absl::ResourceExhaustedError(absl::StrFormat(
       "max_per_group = %d leaves %d of the nearest %d rows, fewer than k = %d; lower k or raise "
       "max_per_group",
-      query.request.max_per_group(), plan.GetIds().size(), kMaxCappedDepth, query.request.k()));
+      query.request.max_per_group(), plan.GetIds().size(), kMaxCappedDepth, query.request.k())));
 }
 
 absl::Status CheckEstimatedRecall(const RequestPlan& plan, const Query& query) {
@@ -111,11 +112,11 @@ absl::Status CheckFilterCost(const RequestPlan& plan, ScanTimeEstimator& estimat
     if (!query.timing_scan) estimator = {};
   }
   const CostCause cause = FindCostCause(query.request, removed_count);
-  return absl::ResourceExhaustedError(absl::StrFormat(
+  return MarkNotRetryable(absl::ResourceExhaustedError(absl::StrFormat(
       "%s needs to %s %d lists, or about %.1f ms, but %.1f ms of the timeout remain; raise the "
       "timeout, %s",
       cause.subject, is_ranking ? "rank" : "read", list_count, 1e3 * ToSeconds(time),
-      1e3 * std::max(0.0, ToSeconds(remaining_time)), cause.remedies));
+      1e3 * std::max(0.0, ToSeconds(remaining_time)), cause.remedies)));
 }
 
 }  // namespace flashvec

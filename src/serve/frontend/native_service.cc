@@ -113,6 +113,9 @@ RpcService CreateNativeService(const ServingThreads& threads) {
       CreateViewMethod<pb::GetNodeKeyRequest>(
           pb::NODE_METHOD_GET_NODE_KEY, threads,
           [](const ServingView& view, const auto& /*request*/) { return GetNodeKey(view); }),
+      CreateViewMethod<pb::ListNodesRequest>(
+          pb::NODE_METHOD_LIST_NODES, threads,
+          [](const ServingView& view, const auto& /*request*/) { return ListNodes(view); }),
       CreateViewMethod<pb::GetPlacementRequest>(pb::NODE_METHOD_GET_PLACEMENT, threads,
                                                 &GetPlacement),
       CreateViewMethod<pb::GetTableChunkRequest>(pb::NODE_METHOD_GET_TABLE_CHUNK, threads,

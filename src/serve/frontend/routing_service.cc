@@ -35,6 +35,19 @@ absl::StatusOr<pb::GetNodeKeyResponse> GetNodeKey(const ServingView& view) {
   if (view.members.empty()) return absl::UnavailableError("this node is starting");
   pb::GetNodeKeyResponse response;
   response.set_node_key(ComputeNodeKey(view.members[kLocalMember]));
+  response.set_cluster_id(view.cluster_id);
+  return response;
+}
+
+absl::StatusOr<pb::ListNodesResponse> ListNodes(const ServingView& view) {
+  pb::ListNodesResponse response;
+  response.set_cluster_id(view.cluster_id);
+  for (const Member& member : view.members) {
+    if (member.peer_address.empty()) continue;
+    pb::ListNodesResponse::Node& node = *response.add_nodes();
+    node.set_key(ComputeNodeKey(member));
+    node.set_address(member.peer_address);
+  }
   return response;
 }
 

@@ -13,6 +13,9 @@ namespace flashvec {
 
 absl::StatusOr<pb::GetNodeKeyResponse> GetNodeKey(const ServingView& view);
 
+// Needs no lease, so that a node that refuses queries can still name the others.
+absl::StatusOr<pb::ListNodesResponse> ListNodes(const ServingView& view);
+
 // Returns the errors that a search of the same index and model tag would.
 absl::StatusOr<pb::GetPlacementResponse> GetPlacement(const ServingView& view,
                                                       const pb::GetPlacementRequest& request);
