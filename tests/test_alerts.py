@@ -23,10 +23,17 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(b'flashvec_queries_total{code="OK"} %f\n' % (1e6 * time.monotonic()))
         self.wfile.write(b'flashvec_nodes{state="down"} %d\n' % self.server.down_node_count)
+        for labels, (answer_rate, on_time_rate) in self.server.query_rates.items():
+            for series, rate in {
+                f'queries_total{{{labels},code="OK"}}': answer_rate,
+                f'answer_latency_seconds_bucket{{{labels},le="0.02"}}': on_time_rate,
+            }.items():
+                self.wfile.write(f"flashvec_{series} {rate * self.server.scrape_count}\n".encode())
 
     def do_POST(self):
         alerts = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.alert_names.update(alert["labels"]["alertname"] for alert in alerts)
+        self.server.alert_labels += [alert["labels"] for alert in alerts]
         self.send_response(200)
         self.end_headers()
 
@@ -38,6 +45,13 @@ def server(tmp_path):
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler)
     server.scrape_count, server.scrape_status, server.alert_names = 0, 200, set()
     server.down_node_count = 0
+    server.alert_labels = []
+    # The answers of each scrape, and those within 20 ms.
+    server.query_rates = {
+        'index="large",priority="interactive"': (10**6, 10**6),
+        'index="large",priority="batch"': (10**6, 0),
+        'index="small",priority="interactive"': (10, 9),
+    }
     threading.Thread(target=server.serve_forever, daemon=True).start()
     rules = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
     (tmp_path / "alerts.yml").write_text(re.sub(r"(\d)m\b", r"\1s", rules))
@@ -73,3 +87,16 @@ def test_node_down_fires_for_a_node_that_can_be_scraped(server):
     assert "FlashvecNodeDown" not in server.alert_names
     server.down_node_count = 1
     wait_until(lambda: "FlashvecNodeDown" in server.alert_names)
+
+
+def test_missed_deadlines_count_for_each_index_and_omit_batch_queries(server):
+    def list_indexes():
+        name = "FlashvecQueriesMissDeadline"
+        return {
+            labels.get("index") for labels in server.alert_labels if labels["alertname"] == name
+        }
+
+    wait_until(list_indexes)
+    scrape_count = server.scrape_count
+    wait_until(lambda: server.scrape_count >= scrape_count + 6)
+    assert list_indexes() == {"small"}

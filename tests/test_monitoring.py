@@ -58,10 +58,11 @@ def test_metrics_count_answers_and_refusals(cluster, dataset):
     cluster.search("items", dataset.query_path, 100, limit=30, front_end="grpc")
     cluster.search("items", dataset.query_path, 5000, limit=7, front_end="grpc", check=False)
     after = scrape_metrics(cluster, *NODE_NAMES)
+    labels = 'index="items",model_tag="",priority="batch"'
     for series, expected_increase in {
-        'flashvec_queries_total{index="items",model_tag="",code="OK"}': 30,
-        'flashvec_queries_total{index="items",model_tag="",code="INVALID_ARGUMENT"}': 7,
-        'flashvec_answer_latency_seconds_bucket{index="items",model_tag="",le="+Inf"}': 30,
+        f'flashvec_queries_total{{{labels},code="OK"}}': 30,
+        f'flashvec_queries_total{{{labels},code="INVALID_ARGUMENT"}}': 7,
+        f'flashvec_answer_latency_seconds_bucket{{{labels},le="+Inf"}}': 30,
     }.items():
         assert after[series] - before.get(series, 0) == expected_increase, series
 
@@ -166,6 +167,8 @@ def test_status_page_in_a_browser(cluster, dataset, tmp_path):
         wait_until(
             lambda: re.search(r"items\s+1\s+serving.*\(n = \d+\)", browser.get_text("#versions"))
         )
+        assert re.match(r"\s*Nodes\s*2 ready", browser.get_text("main"))
+        wait_until(lambda: re.search(r"items\s+[1-9].* ms", browser.get_text("#indexes")))
         assert browser.evaluate("document.querySelectorAll('.drives span').length") == 24
         assert MARKUP in browser.get_text("#builds")
         assert browser.evaluate("document.getElementById('injected') === null")

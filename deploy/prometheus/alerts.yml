@@ -2,25 +2,42 @@
 groups:
   - name: flashvec-serving
     rules:
+      # Queries that fail before their index is known have no `index` label. The operand after `or`
+      # makes them a share of the queries of all indexes.
       - alert: FlashvecQueriesMissDeadline
         expr: |
-          1 - sum(rate(flashvec_answer_latency_seconds_bucket{le="0.02"}[5m]))
-            / sum(rate(flashvec_queries_total{code=~"OK|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL"}[5m]))
-            > 0.001
+          (sum by (index) (rate(flashvec_queries_total{code=~"OK|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL", priority!="batch"}[5m]))
+            - sum by (index) (rate(flashvec_answer_latency_seconds_bucket{le="0.02", priority!="batch"}[5m])))
+          / (sum by (index) (rate(flashvec_queries_total{code=~"OK|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL", priority!="batch", index!=""}[5m]))
+            or sum(rate(flashvec_queries_total{priority!="batch"}[5m])))
+          > 0.001
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value | humanizePercentage }} of valid queries are refused or take over 20 ms"
+          summary: "{{ $value | humanizePercentage }} of the valid interactive queries of {{ or $labels.index `all indexes` }} are refused or take over 20 ms"
 
-      # Every code that the rule above ignores, such as FAILED_PRECONDITION for a missing model tag.
+      - alert: FlashvecBatchQueriesFail
+        expr: |
+          sum by (index) (rate(flashvec_queries_total{code=~"DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL", priority="batch"}[5m]))
+          / (sum by (index) (rate(flashvec_queries_total{priority="batch", index!=""}[5m]))
+            or sum(rate(flashvec_queries_total{priority="batch"}[5m])))
+          > 0.01
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the batch queries of {{ or $labels.index `all indexes` }} are refused or time out"
+
+      # Every code that the rules above ignore, such as FAILED_PRECONDITION for a missing model tag.
       - alert: FlashvecQueriesRejected
         expr: |
-          sum by (code) (rate(flashvec_queries_total{code!~"OK|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL"}[2m]))
-            / scalar(sum(rate(flashvec_queries_total[2m]))) > 0.01
+          sum by (index, code) (rate(flashvec_queries_total{code!~"OK|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL"}[2m]))
+          / on (index) group_left ()
+          (sum by (index) (rate(flashvec_queries_total{index!=""}[2m])) or sum(rate(flashvec_queries_total[2m])))
+          > 0.01
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value | humanizePercentage }} of queries fail with {{ $labels.code }}"
+          summary: "{{ $value | humanizePercentage }} of the queries of {{ or $labels.index `all indexes` }} fail with {{ $labels.code }}"
 
       # Queries that never reach a node's coordinator, as with a wrong token or certificate.
       # Scrapes then usually fail too, which leaves the first sum empty.
@@ -35,12 +52,12 @@ groups:
 
       - alert: FlashvecMeanLatencyHigh
         expr: |
-          sum(rate(flashvec_answer_latency_seconds_sum[5m]))
-            / sum(rate(flashvec_answer_latency_seconds_count[5m])) > 0.008
+          sum by (index) (rate(flashvec_answer_latency_seconds_sum{priority!="batch"}[5m]))
+            / sum by (index) (rate(flashvec_answer_latency_seconds_count{priority!="batch"}[5m])) > 0.008
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "Mean latency is {{ $value | humanizeDuration }}"
+          summary: "The mean latency of interactive queries of {{ $labels.index }} is {{ $value | humanizeDuration }}"
 
       - alert: FlashvecRecallBelowTarget
         expr: |

@@ -70,13 +70,17 @@ void AddIndexQueryMetrics(const v1::QueryStats& stats, MetricSet& metrics) {
       {"INVALID_ARGUMENT", 0}, {"NOT_FOUND", 0},         {"RESOURCE_EXHAUSTED", 0},
       {"UNAVAILABLE", 0}};
   for (const auto& [code, count] : stats.refused_counts()) counts_by_code[code] = count;
+  const Labels labels = {{"index", stats.index()},
+                         {"model_tag", stats.model_tag()},
+                         {"priority", stats.is_batch() ? "batch" : "interactive"}};
   for (const auto& [code, count] : counts_by_code) {
+    Labels code_labels = labels;
+    code_labels.push_back({"code", code});
     metrics.AddValue("queries_total", "Queries from clients, by status code.", count,
-                     {{"index", stats.index()}, {"model_tag", stats.model_tag()}, {"code", code}});
+                     std::move(code_labels));
   }
   metrics.AddHistogram("answer_latency_seconds", "Time from arrival to answer.",
-                       stats.answer_latency(),
-                       {{"index", stats.index()}, {"model_tag", stats.model_tag()}});
+                       stats.answer_latency(), labels);
 }
 
 void AddQueryMetrics(const v1::NodeStats& stats, MetricSet& metrics) {

@@ -25,6 +25,11 @@ const formatBytes = (count) =>
 const formatTime = (seconds) => new Date(seconds * 1000).toISOString().slice(0, 16).replace("T", " ");
 const createState = (state) => createElement("span", state.replace("_", " "), { className: state });
 
+function formatStateCounts(members) {
+  const membersByState = Object.entries(Object.groupBy(members, (member) => member.state));
+  return membersByState.map(([state, group]) => `${group.length} ${state}`).join(", ") || "none";
+}
+
 function renderTable(id, headings, rows) {
   const createRow = (tag, cells) => createElement("tr", cells.map((cell) => createElement(tag, cell)));
   getElement(id).replaceChildren(createRow("th", headings), ...rows.map((row) => createRow("td", row)));
@@ -72,6 +77,33 @@ function renderTraffic(nodeStats, rateGetters) {
   const createTile = ([label, value, className = ""]) =>
     createElement("div", [createElement("dt", label), createElement("dd", value, { className })]);
   getElement("traffic").replaceChildren(...tiles.map(createTile));
+}
+
+function renderIndexes(indexes, nodeStats, rateGetters) {
+  const bounds = nodeStats[0]?.answer_latency.upper_bounds_seconds ?? [];
+  const createRow = (index) => {
+    const sumQueries = (stats, read) => sumOver(stats.queries.filter((entry) => entry.index === index.name), read);
+    const getRate = (read) =>
+      sumOver([...rateGetters.values()], (getNodeRate) => getNodeRate((stats) => sumQueries(stats, read)));
+    const bucketRates = [...bounds, Infinity].map((_, bucket) => getRate((entry) => entry.answer_latency.counts[bucket]));
+    const answeredRate = sumOver(bucketRates, (rate) => rate);
+    const refusedRate = getRate((entry) => sumOver(Object.values(entry.refused_counts), (count) => count));
+    const writes = index.versions.map((version) => version.writes).filter(Boolean);
+    return [
+      index.name,
+      formatNumber(rateGetters.size > 0 ? answeredRate : NaN),
+      createElement("span", formatNumber(refusedRate, 1), { className: refusedRate > 0 ? "bad" : "" }),
+      formatNumber((1e3 * getRate((entry) => entry.answer_latency.sum_seconds)) / answeredRate, 2, " ms"),
+      formatLatencyQuantile(bounds, bucketRates, 0.99),
+      index.has_writes ? formatNumber(index.revision) : NO_VALUE,
+      formatNumber(Math.max(...writes.map((entry) => entry.lag_seconds)), 1, " s"),
+    ];
+  };
+  renderTable(
+    "indexes",
+    ["Index", "Answered/s", "Refused/s", "Mean latency", "p99", "Revision", "Write lag"],
+    indexes.map(createRow),
+  );
 }
 
 function createAuditedRecall(indexName, version, nodeStats) {
@@ -137,9 +169,7 @@ function renderBuilds(builds, workers) {
     ["Index", "Version", "State", "Progress", "Stage", "Elapsed", "Remaining", "Error"],
     newestFirst.slice(0, SHOWN_BUILD_COUNT).map(createRow),
   );
-  const workersByState = Object.entries(Object.groupBy(workers, (worker) => worker.state));
-  const counts = workersByState.map(([state, members]) => `${members.length} ${state}`);
-  getElement("workers").textContent = `workers: ${counts.join(", ") || "none"}`;
+  getElement("workers").textContent = `workers: ${formatStateCounts(workers)}`;
 }
 
 function createHeatMap(drives, getRate) {
@@ -154,6 +184,7 @@ function createHeatMap(drives, getRate) {
 }
 
 function renderNodes(nodes, statsById, rateGetters) {
+  const isHealthy = (node) => node.state === "ready" && node.errors.length === 0;
   const createRow = (node) => {
     const getRate = rateGetters.get(node.id) ?? (() => NaN);
     return [
@@ -170,8 +201,9 @@ function renderNodes(nodes, statsById, rateGetters) {
   renderTable(
     "nodes",
     ["Node", "State", "Queries/s", "CPU", "Shards", "Drive space", "Utilization of each drive (%)", "Errors"],
-    nodes.map(createRow),
+    nodes.toSorted((left, right) => isHealthy(left) - isHealthy(right)).map(createRow),
   );
+  getElement("node_states").textContent = formatStateCounts(nodes);
 }
 
 let statsById = new Map();
@@ -181,6 +213,7 @@ function renderStatus(status) {
   statsById = new Map(Object.entries(status.node_stats));
   const nodeStats = [...statsById.values()];
   renderTraffic(nodeStats, rateGetters);
+  renderIndexes(status.indexes, nodeStats, rateGetters);
   renderVersions(status.indexes, nodeStats);
   renderBuilds(status.builds, status.workers);
   renderNodes(status.nodes, statsById, rateGetters);

@@ -49,7 +49,7 @@ SearchTask Coordinator::Search(Query query) {
     context_.counters.RecordQuery(
         pinned.index != nullptr ? pinned.index->name : std::string_view(),
         pinned.version != nullptr ? pinned.data().manifest().model_tag() : std::string_view(),
-        status.code(), now - query.arrival_time);
+        query.priority == Priority::kBatch, status.code(), now - query.arrival_time);
   }
   v1::SearchResponse response = std::move(query.response);
   if (query.timing_scan) {

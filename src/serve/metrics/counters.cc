@@ -15,12 +15,12 @@ static_assert(kEventNames.size() == static_cast<size_t>(Event::kCount));
 
 }  // namespace
 
-void ThreadCounters::RecordQuery(std::string_view index, std::string_view model_tag,
+void ThreadCounters::RecordQuery(std::string_view index, std::string_view model_tag, bool is_batch,
                                  absl::StatusCode code, Duration latency) {
-  auto entry = queries_.find(std::tuple(index, model_tag));
+  auto entry = queries_.find(std::tuple(index, model_tag, is_batch));
   if (entry == queries_.end()) {
     const std::lock_guard lock(mutex_);
-    entry = queries_.try_emplace({std::string(index), std::string(model_tag)}).first;
+    entry = queries_.try_emplace({std::string(index), std::string(model_tag), is_batch}).first;
   }
   QueryCounters& counters = entry->second;
   if (code != absl::StatusCode::kOk) {
@@ -55,23 +55,25 @@ void ThreadCounters::AddTo(v1::NodeStats& stats) const {
   for (size_t i = 0; i < event_counts_.size(); ++i) {
     (*stats.mutable_event_counts())[kEventNames[i]] += event_counts_[i];
   }
-  const auto add_queries = [&](std::string_view index, std::string_view model_tag,
+  const auto add_queries = [&](std::string_view index, std::string_view model_tag, bool is_batch,
                                const QueryCounters& counters) {
     auto& queries = *stats.mutable_queries();
     const auto entry = std::ranges::find_if(queries, [&](const v1::QueryStats& other) {
-      return other.index() == index && other.model_tag() == model_tag;
+      return other.index() == index && other.model_tag() == model_tag &&
+             other.is_batch() == is_batch;
     });
     v1::QueryStats& labeled_stats = entry != queries.end() ? *entry : *queries.Add();
     labeled_stats.set_index(index);
     labeled_stats.set_model_tag(model_tag);
+    labeled_stats.set_is_batch(is_batch);
     counters.AddTo(labeled_stats);
     counters.AddTo(stats);
   };
   // The metrics exist before the first query.
-  add_queries("", "", QueryCounters());
+  for (const bool is_batch : {false, true}) add_queries("", "", is_batch, QueryCounters());
   const std::lock_guard lock(mutex_);
   for (const auto& [labels, counters] : queries_) {
-    add_queries(std::get<0>(labels), std::get<1>(labels), counters);
+    add_queries(std::get<0>(labels), std::get<1>(labels), std::get<2>(labels), counters);
   }
   const auto& answer_counts = stats.answer_latency().counts();
   stats.set_answered_count(std::reduce(answer_counts.begin(), answer_counts.end()));

@@ -41,8 +41,8 @@ class ThreadCounters {
   void RecordEvent(Event event, uint64_t count = 1) {
     Increase(event_counts_[static_cast<size_t>(event)], count);
   }
-  void RecordQuery(std::string_view index, std::string_view model_tag, absl::StatusCode code,
-                   Duration latency);
+  void RecordQuery(std::string_view index, std::string_view model_tag, bool is_batch,
+                   absl::StatusCode code, Duration latency);
 
   // Adds the counts to those in `stats`.
   void AddTo(v1::NodeStats& stats) const;
@@ -73,8 +73,8 @@ class ThreadCounters {
   std::array<Counter, static_cast<size_t>(Event::kCount)> event_counts_{};
   // Held by readers, and by the writer only to insert.
   mutable std::mutex mutex_;
-  // By index and model tag.
-  std::map<std::tuple<std::string, std::string>, QueryCounters, std::less<>> queries_;
+  // By index, model tag and whether the priority is batch.
+  std::map<std::tuple<std::string, std::string, bool>, QueryCounters, std::less<>> queries_;
 };
 
 }  // namespace flashvec
