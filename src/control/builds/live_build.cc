@@ -76,8 +76,8 @@ void LiveBuild::UpdateTotals() {
 
   build.clear_remaining_seconds();
   if (build.state() == v1::BUILD_STATE_RUNNING && build.progress() >= kMinProgressForEstimate) {
-    build.set_remaining_seconds(build.elapsed_seconds() * (1 - build.progress()) /
-                                build.progress());
+    build.set_remaining_seconds(
+        remaining_time_.EstimateSeconds(build.progress(), build.elapsed_seconds()));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "catalog/build_catalog.h"
+#include "control/builds/remaining_time.h"
 #include "util/clock.h"
 #include "util/steady_condition_variable.h"
 
@@ -42,6 +43,7 @@ class LiveBuild {
   StoredBuild build_;
   bool has_lost_ownership_ = false;
   TimePoint last_update_time_ = Clock::now();
+  RemainingTimeEstimator remaining_time_;
 
   mutable std::mutex mutex_;
   mutable SteadyConditionVariable shared_info_changed_;
