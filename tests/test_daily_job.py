@@ -1,12 +1,13 @@
 """What a scheduler needs: repeatable builds, canaries and output for scripts."""
 
 import asyncio
+import json
 import os
 import re
 import shutil
 import subprocess
-import sys
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -120,7 +121,7 @@ def test_every_client_can_query_a_canary(cluster, dataset):
 
 def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, dataset, tmp_path):
     tutorial = (REPOSITORY / "docs/tutorial.md").read_text()
-    (job,) = re.findall(r"daily_job.py <<'END'\n(.*?)END", tutorial, re.S)
+    (job,) = re.findall(r"```sh\n([^`]*--canary-queries[^`]*)\n```", tutorial)
     paths = {
         "items": dataset.base_path,
         "query_log": dataset.learn_path,
@@ -131,16 +132,18 @@ def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, data
         pq.write_table(table, tmp_path / f"{name}.parquet")
     row_count = len(read_matrix(dataset.base_path))
     # These options shorten the builds, and keep the recall far above the limit of the job.
-    job = job.replace("--no-publish", "--no-publish --encoding raw --recall-target 0.97")
+    job = job.replace("20000", str(row_count)).replace("2030-01-31", "$0")
+    job += " --metric ip --k-range 100:3000 --max-excluded-ids 100"
+    job += " --encoding raw --recall-target 0.97"
     environment = ENVIRONMENT | {
         "PATH": f"{BINARY.parent}:{os.environ['PATH']}",
         "FLASHVEC_CONFIG": str(cluster.config_path),
     }
 
-    def run_job(day):
+    def run_job(day, command=job):
         """Returns the exit code and the states of the versions."""
         process = run_command(
-            sys.executable, "-c", job, day, row_count, cwd=tmp_path, env=environment, check=False
+            "bash", "-c", command, day, cwd=tmp_path, env=environment, check=False
         )
         print(process.stderr)
         versions = cluster.run_json("versions", "items")["versions"]
@@ -155,11 +158,34 @@ def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, data
         assert run_job(2) == (1, ["serving", "rolled_back"])
 
     # A rebuild of the old vectors gets a higher number than the interrupted job's version.
-    interrupted_job = job[: job.index("canary = ")]
-    run_command(sys.executable, "-c", interrupted_job, 3, row_count, cwd=tmp_path, env=environment)
+    exit_code, states = run_job(3, job + " --no-publish")
+    assert (exit_code, states[-1]) == (0, "canary")
     cluster.run("rebuild", "items", queries=dataset.learn_path)
     exit_code, states = run_job(3)
     assert (exit_code, states[-2:]) == (0, ["serving", "standby"])
+
+
+def test_version_that_fails_its_canary_queries_is_not_published(cluster, dataset, tmp_path):
+    options = OPTIONS | {"input": dataset.base_path, "metric": "cosine"}
+    error = cluster.run_failing("build", "checked", canary_queries=tmp_path / "a.npy", **options)
+    assert "a.npy" in error
+    build = cluster.run_json("build", "checked", canary_queries=dataset.query_path, **options)
+    assert (build["version"], build["state"]) == (1, "published")
+    assert build["canary"]["recall_mean"] > 0.75
+    np.save(tmp_path / "a.npy", dataset.queries[:, 1:])
+    error = cluster.run_failing("build", "checked", canary_queries=tmp_path / "a.npy", **options)
+    assert "dimension" in error
+    assert cluster.get_versions_by_state("checked")["serving"]["version"] == 1
+
+
+def test_search_prints_to_standard_output(cluster, dataset):
+    cluster.build("printed", dataset.base_path, **OPTIONS)
+    expected_rows = cluster.search("printed", dataset.query_path, K)
+    for options in ([], ["--json"]):
+        process = cluster.run(
+            *options, "search", "printed", queries=dataset.query_path, k=K, timeout_ms=60_000
+        )
+        assert [json.loads(line) for line in process.stdout.splitlines()] == expected_rows
 
 
 def test_builds_and_versions_show_the_input(cluster, dataset):

@@ -20,7 +20,7 @@ constexpr int kUsageExitCode = 2;
 
 absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print_json) {
   if (!result.ok()) return result.status();
-  if (print_json) {
+  if (print_json && !result->json.is_null()) {
     std::cout << result->json.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
   } else {
     std::cout << result->text;

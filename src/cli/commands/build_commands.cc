@@ -7,7 +7,9 @@
 #include "catalog/build_catalog.h"
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
+#include "cli/commands/canary_check.h"
 #include "cli/commands/change_call.h"
+#include "cli/commands/query_arguments.h"
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
 #include "control/scheduling/stage_share.h"
@@ -30,6 +32,7 @@ struct BuildArguments {
   std::string metric;
   KRange k_range;
   bool detach = false;
+  std::string canary_queries_file;
 };
 
 struct VersionArguments {
@@ -121,6 +124,23 @@ absl::StatusOr<CommandResult> StartAndFollowBuild(const GlobalOptions& global,
   return FollowBuild(cluster, build, FormatRetryHint(request.request_id()));
 }
 
+absl::StatusOr<CommandResult> BuildAndCheckCanary(const GlobalOptions& global,
+                                                  const v1::StartBuildRequest& request,
+                                                  const std::string& queries_file) {
+  // An invalid file must not be found only after the build.
+  ASSIGN_OR_RETURN(const Matrix queries, ReadQueries({.queries_file = queries_file}));
+  if (queries.row_count() == 0) return absl::InvalidArgumentError(queries_file + " has no rows");
+  v1::StartBuildRequest stored_request = request;
+  stored_request.set_no_publish(true);
+  ASSIGN_OR_RETURN(CommandResult result,
+                   StartAndFollowBuild(global, std::move(stored_request), /*detach=*/false));
+  if (!result.status.ok()) return result;
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  result.status = CheckAndPublishCanary(cluster, request, result.json["version"].get<uint64_t>(),
+                                        queries, result);
+  return result;
+}
+
 absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
                                        const BuildArguments& arguments) {
   v1::StartBuildRequest request = arguments.request;
@@ -132,6 +152,9 @@ absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
   }
   request.set_min_k(arguments.k_range.min);
   request.set_max_k(arguments.k_range.max);
+  if (!arguments.canary_queries_file.empty()) {
+    return BuildAndCheckCanary(global, request, arguments.canary_queries_file);
+  }
   return StartAndFollowBuild(global, std::move(request), arguments.detach);
 }
 
@@ -374,6 +397,10 @@ void AddBuildCommands(CommandLine& command_line) {
   AddIndexOptions(build, build_arguments);
   AddShardOptions(build, build_arguments.request);
   AddExecutionOptions(build, build_arguments);
+  build
+      .add_option("--canary-queries", build_arguments.canary_queries_file,
+                  "Publish only if the loaded version answers this local file of queries well")
+      ->excludes("--detach");
 
   auto [recalibrate, recalibrate_arguments] = command_line.AddCommand(
       "recalibrate", "Publish the served lists again with a new probe model", RunRecalibrate);

@@ -49,11 +49,14 @@ std::future<TimedResult> StartSearch(SearchTransport& transport, const SearchQue
 
 CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, size_t failed_count,
                          const absl::Status& first_error) {
+  const absl::Status status =
+      AddContext(first_error,
+                 absl::StrFormat("%d of %d queries failed; the first", failed_count, query_count));
+  if (arguments.output.empty()) return {.json = nullptr, .status = status};
   return {.json = {{"answered", query_count - failed_count}, {"failed", failed_count}},
           .text = absl::StrFormat("Wrote the results of %d queries to %s.\n", query_count,
                                   arguments.output),
-          .status = AddContext(first_error, absl::StrFormat("%d of %d queries failed; the first",
-                                                            failed_count, query_count))};
+          .status = status};
 }
 
 // A result is identified only by the index of its query, so a missing or misplaced file would
@@ -125,6 +128,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   std::deque<std::future<TimedResult>> pending_results;
   size_t failed_count = 0;
   absl::Status first_error;
+  absl::Status write_status;
   for (size_t query_index = 0; query_index < query_count; ++query_index) {
     while (pending_results.size() < arguments.concurrency &&
            query_index + pending_results.size() < query_count) {
@@ -141,9 +145,11 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
     pending_results.pop_front();
     failed_count += !result.ok();
     first_error.Update({static_cast<absl::StatusCode>(result.code), result.error_message});
-    RETURN_IF_ERROR(writer->Append(query_index, row));
+    write_status = writer->Append(query_index, row);
+    if (!write_status.ok()) break;
   }
-  RETURN_IF_ERROR(writer->Finish());
+  if (write_status.ok()) write_status = writer->Finish();
+  if (!absl::IsCancelled(write_status)) RETURN_IF_ERROR(write_status);
   return MakeResult(arguments, query_count, failed_count, first_error);
 }
 
@@ -161,7 +167,8 @@ void AddSearchCommand(CommandLine& command_line) {
       ->default_str("")
       ->excludes(command.get_option("--queries")->required(false));
   command.add_option("-k", arguments.k, "Neighbors per query")->required()->default_str("");
-  command.add_option("--output", arguments.output, "A .jsonl or .parquet file")->required();
+  command.add_option("--output", arguments.output,
+                     "A .jsonl or .parquet file (default: JSON Lines on stdout)");
   command.add_flag(
       "--details", arguments.has_details,
       "Add start_time_us (Unix time), latency_us, epoch, denylist_revision and revision to rows");

@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 #include <fstream>
+#include <iostream>
 #include <optional>
 #include <string>
 #include <utility>
@@ -68,7 +69,9 @@ void AppendJsonArray(const std::vector<Number>& values, std::string& line) {
 class JsonLinesWriter final : public ResultWriter {
  public:
   JsonLinesWriter(const std::filesystem::path& path, ResultFields fields)
-      : path_(path), fields_(fields), file_(path) {}
+      : path_(path), fields_(fields) {
+    if (!path.empty()) file_.open(path);
+  }
 
   absl::Status Append(uint64_t query_index, const TimedResult& row) override {
     const SearchResult& result = row.result;
@@ -95,23 +98,29 @@ class JsonLinesWriter final : public ResultWriter {
     } else {
       absl::StrAppend(&line, R"(,"error":)", FormatJson(FormatError(result)));
     }
-    file_ << line << "}\n";
+    stream_ << line << "}\n";
     return GetStreamStatus();
   }
 
   absl::Status Finish() override {
-    file_.close();
+    stream_.flush();
+    if (file_.is_open()) file_.close();
     return GetStreamStatus();
   }
 
   absl::Status GetStreamStatus() const {
-    return file_ ? absl::OkStatus() : absl::ErrnoToStatus(errno, "cannot write " + path_.string());
+    if (stream_) return absl::OkStatus();
+    if (!path_.empty()) return absl::ErrnoToStatus(errno, "cannot write " + path_.string());
+    if (errno != EPIPE) return absl::ErrnoToStatus(errno, "cannot write to stdout");
+    stream_.clear();
+    return absl::CancelledError("the reader of stdout has exited");
   }
 
  private:
   const std::filesystem::path path_;
   const ResultFields fields_;
   std::ofstream file_;
+  std::ostream& stream_ = path_.empty() ? std::cout : file_;
 };
 
 class ParquetWriter final : public ResultWriter {

@@ -31,7 +31,8 @@ struct ResultFields {
 // of an answer with `has_signed_ids` are written as signed integers.
 class ResultWriter {
  public:
-  // Writes Parquet if `path` ends in .parquet, and JSON Lines otherwise.
+  // Writes Parquet if `path` ends in .parquet, and JSON Lines otherwise. An empty `path` selects
+  // stdout, and Append returns CANCELLED once its reader, such as `head`, has exited.
   static absl::StatusOr<std::unique_ptr<ResultWriter>> Create(const std::filesystem::path& path,
                                                               ResultFields fields);
   virtual ~ResultWriter() = default;

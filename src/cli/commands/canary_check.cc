@@ -1,0 +1,121 @@
+#include "cli/commands/canary_check.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+
+#include "cli/commands/bench_session.h"
+#include "cli/commands/change_call.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kMaxQueryCount = 1000;
+constexpr Duration kQueryInterval = std::chrono::milliseconds(20);
+constexpr Duration kQueryTimeout = std::chrono::seconds(30);
+// The build has verified the target. This allows for the error of a small sample.
+constexpr double kMaxRecallShortfall = 0.05;
+// Publish answers only when the nodes have loaded the version.
+constexpr auto kPublishTimeout = std::chrono::hours(24);
+
+// Returns whether the input of `version` is served. `Publish` overrides a rollback and the order of
+// builds, so this refuses both. Recalibrations and rebuilds keep the `input_version`.
+absl::StatusOr<bool> CheckPublicationOrder(const ClusterConnection& cluster,
+                                           const std::string& index, uint64_t version,
+                                           const std::string& model_tag) {
+  ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster.GetIndex(index));
+  std::string_view obstacle = info.is_publication_held() ? "of a rollback" : "";
+  for (const v1::VersionInfo& other : info.versions()) {
+    if (other.summary().model_tag() != model_tag) continue;
+    const uint64_t input_version = other.summary().input_version();
+    const v1::VersionState state = other.state();
+    if (state == v1::VERSION_STATE_SERVING && input_version == version) return true;
+    if (state == v1::VERSION_STATE_ROLLED_BACK && input_version >= version) {
+      obstacle = "of a rollback";
+    } else if (input_version > version && state != v1::VERSION_STATE_STORED &&
+               state != v1::VERSION_STATE_STANDBY) {
+      obstacle = "a later build is loaded";
+    }
+  }
+  if (obstacle.empty()) return false;
+  return absl::FailedPreconditionError(
+      absl::StrFormat("version %d is not published because %s", version, obstacle));
+}
+
+absl::Status SendPublish(const ClusterConnection& cluster, const v1::StartBuildRequest& build,
+                         uint64_t version, v1::PublishMode mode) {
+  v1::PublishRequest request;
+  request.set_index(build.index());
+  request.set_version(version);
+  request.set_mode(mode);
+  request.set_allow_shrink(build.allow_shrink());
+  request.set_allow_space_change(build.allow_space_change());
+  request.set_allow_schema_change(build.allow_schema_change());
+  return SendChange(cluster, &v1::AdminService::Stub::Publish, request,
+                    {.request_timeout = kPublishTimeout})
+      .status();
+}
+
+// Sends each query once, with values of k that cover the version's range.
+absl::StatusOr<BenchReport> MeasureCanary(const ClusterConnection& cluster,
+                                          const std::string& index, const v1::VersionInfo& version,
+                                          MatrixView queries) {
+  const v1::VersionSummary& summary = version.summary();
+  std::vector<BenchRequest> schedule(std::min(queries.row_count(), kMaxQueryCount));
+  for (uint32_t row = 0; row < schedule.size(); ++row) {
+    const size_t k = summary.max_k() - (summary.max_k() - summary.min_k()) * row / schedule.size();
+    schedule[row] = {row * kQueryInterval, row, static_cast<uint32_t>(k)};
+  }
+  const BenchOptions options{
+      .query = {.index = index, .model_tag = summary.model_tag(), .version = version.version()},
+      .workload = {.min_k = summary.min_k(), .max_k = summary.max_k()},
+      .timeout = kQueryTimeout,
+      .thread_count = 1};
+  ASSIGN_OR_RETURN(BenchSession session, BenchSession::Create(cluster, queries, options));
+  return session.RunTrace(schedule);
+}
+
+absl::Status CheckReport(const BenchReport& report) {
+  const double target = report.version.summary().recall().target();
+  const double recall = report.recall ? report.recall->mean : 0;
+  std::string failure;
+  if (report.latency.refused_count > 0) {
+    failure = absl::StrFormat("%d queries failed, the first with %s", report.latency.refused_count,
+                              report.first_error);
+  } else if (recall < target - kMaxRecallShortfall) {
+    failure = absl::StrFormat("its recall is %.3f, and the target is %g", recall, target);
+  } else {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrFormat("version %d stays a canary: %s", report.version.version(), failure));
+}
+
+}  // namespace
+
+absl::Status CheckAndPublishCanary(const ClusterConnection& cluster,
+                                   const v1::StartBuildRequest& request, uint64_t version,
+                                   MatrixView queries, CommandResult& result) {
+  const std::string& index = request.index();
+  ASSIGN_OR_RETURN(const v1::VersionInfo info, cluster.FindVersion({index, version}));
+  const std::string& model_tag = info.summary().model_tag();
+  ASSIGN_OR_RETURN(bool is_served, CheckPublicationOrder(cluster, index, version, model_tag));
+  if (!is_served) {
+    RETURN_IF_ERROR(SendPublish(cluster, request, version, v1::PUBLISH_MODE_LOAD));
+    ASSIGN_OR_RETURN(const BenchReport report, MeasureCanary(cluster, index, info, queries));
+    result.json["canary"] = FormatBenchReport(report).json;
+    RETURN_IF_ERROR(CheckReport(report));
+    absl::StrAppendFormat(&result.text, "The canary answered %d queries, with a recall of %.3f.\n",
+                          report.latency.answered_count, report.recall->mean);
+    if (request.no_publish()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(is_served, CheckPublicationOrder(cluster, index, version, model_tag));
+  }
+  if (!is_served) RETURN_IF_ERROR(SendPublish(cluster, request, version, v1::PUBLISH_MODE_SERVE));
+  result.json["state"] = "published";
+  absl::StrAppendFormat(&result.text, "Version %d is published.\n", version);
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec
