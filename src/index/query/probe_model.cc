@@ -73,19 +73,25 @@ class KnotInterpolator {
   double log_scale_ = 0;
 };
 
-double InterpolateProbeK(const pb::ProbeKnot& knot, double excluded_count) {
+// Returns the base-2 logarithm of the probe k. It grows as the squared depth, since the misses
+// among all rows up to the last result count among k, and by a further factor as the misses of the
+// codes approach the allowed ones. That factor is interpolated geometrically.
+double InterpolateLogProbeK(const pb::ProbeKnot& knot, double excluded_count) {
+  const auto get_log_growth = [&](double count) { return 2 * PortableLog2(knot.k() + count); };
   double lower_count = 0;
   double lower_probe_k = knot.k();
-  double slope = kProbeKPerExcludedId;
   for (const pb::ExclusionPoint& point : knot.exclusions()) {
     if (point.excluded_count() > excluded_count) {
-      slope = (point.probe_k() - lower_probe_k) / (point.excluded_count() - lower_count);
-      break;
+      const double log_factor =
+          std::lerp(PortableLog2(lower_probe_k) - get_log_growth(lower_count),
+                    PortableLog2(point.probe_k()) - get_log_growth(point.excluded_count()),
+                    (excluded_count - lower_count) / (point.excluded_count() - lower_count));
+      return std::min(log_factor + get_log_growth(excluded_count), PortableLog2(point.probe_k()));
     }
     lower_count = point.excluded_count();
     lower_probe_k = point.probe_k();
   }
-  return lower_probe_k + slope * (excluded_count - lower_count);
+  return PortableLog2(lower_probe_k + kProbeKPerExcludedId * (excluded_count - lower_count));
 }
 
 // The count is a power of the depth between two points, and proportional to it beyond the last.
@@ -322,8 +328,11 @@ size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {
   if (proto_.knots(0).exclusions().empty() && !proto_.has_tier_limits()) {
     return k + static_cast<size_t>(kProbeKPerExcludedId * count);
   }
-  return KnotInterpolator(proto_, k).InterpolateCount(
-      [count](const pb::ProbeKnot& knot) { return PortableLog2(InterpolateProbeK(knot, count)); });
+  return KnotInterpolator(proto_, k).InterpolateCount([&](const pb::ProbeKnot& knot) {
+    // With a precise tier, the points of a knot end at its k, so it gets the same share of its k.
+    const double scale = proto_.has_tier_limits() ? knot.k() / static_cast<double>(k) : 1;
+    return InterpolateLogProbeK(knot, scale * count);
+  });
 }
 
 size_t ProbeModel::CountPreciseLists(size_t k, size_t removed_count) const {

@@ -84,9 +84,23 @@ TEST(ProbeModelTest, InterpolatesTheProbeKBetweenExclusionPointsAndKnots) {
   }
   ASSERT_OK_AND_ASSIGN(const ProbeModel model, ProbeModel::FromProto(proto));
   EXPECT_EQ(model.GetProbeK(77, 0), 77U);
-  EXPECT_EQ(model.GetProbeK(1000, 50), 2500U);
+  EXPECT_NEAR(model.GetProbeK(1000, 50), 2005, 1);
   EXPECT_EQ(model.GetProbeK(100, 100), 2000U);
   EXPECT_EQ(model.GetProbeK(1000, 200), 4300U);
+}
+
+TEST(ProbeModelTest, AFewExcludedIdsDoNotGetTheProbeKOfASmallerKnotsSecondPage) {
+  pb::ProbeModel proto;
+  proto.mutable_anchors();
+  proto.mutable_tier_limits();
+  for (const auto& [k, probe_k] : {std::pair{10, 8000}, {1000, 11'000}}) {
+    pb::ExclusionPoint& point = *AddKnot(k, 10, proto).add_exclusions();
+    point.set_excluded_count(k);
+    point.set_probe_k(probe_k);
+  }
+  ASSERT_OK_AND_ASSIGN(const ProbeModel model, ProbeModel::FromProto(proto));
+  EXPECT_LT(model.GetProbeK(1000, 50), 1200U);
+  EXPECT_EQ(model.GetProbeK(1000, 1000), 11'000U);
 }
 
 TEST(ProbeModelTest, LinkIsPiecewiseLinearWithALowerLimit) {
