@@ -158,6 +158,33 @@ def test_random_requests_see_writes(cluster, dataset, metric, upsert_count):
         check_random_requests(cluster, index, dataset.queries, kind, request_count=25)
 
 
+@pytest.mark.parametrize("has_precise_lists", [True, False])
+def test_a_cap_on_near_duplicates_keeps_the_promise(cluster, dataset, has_precise_lists):
+    """The codes cannot order a group's rows. Without precise lists, such an answer is flagged."""
+    rng = np.random.default_rng(4)
+    creators = np.arange(ROW_COUNT // 2) // 10
+    vectors = np.float32(rng.normal(dataset.base[creators], 0.002 * dataset.base.std()))
+    options = {"k_range": f"100:{MAX_K}", "queries": dataset.learn_path}
+    if not has_precise_lists:
+        options |= {"max_excluded_ids": 0, "no_precise_lists": True, "bits_per_dimension": 5}
+    attributes = {"creator": creators.tolist()}
+    index = WrittenIndex(
+        cluster, f"near{has_precise_lists:d}", vectors, attributes, "l2", **options
+    )
+    oracle = Oracle(index)
+    for vector_count, k, options in [(1, 100, {}), (3, 300, {}), (3, 300, {"k_per_vector": 200})]:
+        queries = dataset.queries[: 60 * vector_count].reshape(60, vector_count, -1)
+        options |= {"group_by": "creator", "max_per_group": 2}
+        results = index.search(queries, k, allow_below_target=True, **options)
+        assert {result.is_below_target for result in results} == {not has_precise_lists}
+        recalls = [
+            np.isin(oracle.search(query, k, **options)[0], result.ids).mean()
+            for query, result in zip(queries, results, strict=True)
+        ]
+        if has_precise_lists:
+            assert_promise_holds(np.array(recalls), k)
+
+
 def test_a_cap_that_leaves_fewer_than_k_rows_returns_them_all(index, dataset):
     for group_by, conditions, group_count in [
         ("is_active", None, 2),

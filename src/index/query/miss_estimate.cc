@@ -46,7 +46,9 @@ absl::flat_hash_map<uint64_t, uint32_t> FindFirstListRanks(std::span<const Shard
     }
   }
   for (const ShardTask& scan : scans) {
-    const bool has_statistics = scan.NeedsStatistics() && scan.HasStatistics();
+    // The lists of a deferred shard have no ranks.
+    const bool has_statistics =
+        scan.NeedsStatistics() && scan.HasStatistics() && !scan.list_ranks.empty();
     const uint32_t last_rank = scan.list_ranks.empty() ? 0 : scan.list_ranks.back();
     for (size_t i = 0; i < scan.result.ids.size(); ++i) {
       const auto entry = ranks.find(scan.result.ids[i]);
@@ -102,8 +104,6 @@ double EstimateUnreadMissRate(const MissEstimateInputs& inputs) {
   return std::min(1.0, miss_rate + tail_ratio * late_excluded_count / inputs.k);
 }
 
-size_t GetWindowRadius(size_t k) { return std::max(k / 4, kMinWindowRadius); }
-
 // The end of the results that tie with the k-th, and so are interchangeable.
 size_t FindTieEnd(const MergedResult& sample, size_t k) {
   return std::ranges::upper_bound(sample.distances, GetTieLimit(sample.distances[k - 1])) -
@@ -132,9 +132,7 @@ double EstimateMissCountFromGaps(const MergedResult& sample, size_t k) {
   double crossing_count = 0;
   for (size_t i = 0; i < sample.ids.size(); ++i) {
     if (i >= k && i < tie_end) continue;
-    const double gap = std::abs(sample.distances[i] - cutoff) / sample.errors[i];
-    const double overlap = std::max(0.0, 1 - gap / kNormalTailEnd);
-    crossing_count += overlap * overlap / 2;
+    crossing_count += EstimateCrossingProbability(sample.distances[i] - cutoff, sample.errors[i]);
   }
   // A miss is a crossing in each direction.
   return crossing_count / 2;
@@ -158,6 +156,8 @@ size_t GetMinSampleSize(const pb::RecallPromise& promise) {
   return std::llround(kMinExpectedMissCount / std::clamp(1 - promise.target(), 0.01, 0.1));
 }
 
+size_t GetWindowRadius(size_t k) { return std::max(k / 4, kMinWindowRadius); }
+
 size_t GetSampleSize(const pb::RecallPromise& promise, size_t k) {
   return std::max(k + 2 * GetWindowRadius(k), GetMinSampleSize(promise));
 }
@@ -168,7 +168,13 @@ MissRates EstimateMissRates(const MissEstimateInputs& inputs) {
   for (size_t k = inputs.min_k; inputs.checks_codes && k <= inputs.k; k *= 2) {
     rates.misranked_codes = std::max(rates.misranked_codes, EstimateCodeMissRate(inputs.sample, k));
   }
+  if (inputs.checks_codes) rates.misranked_codes += inputs.cap_miss_rate;
   return rates;
+}
+
+double EstimateCrossingProbability(double gap, double error) {
+  const double overlap = std::max(0.0, 1 - std::abs(gap) / error / kNormalTailEnd);
+  return overlap * overlap / 2;
 }
 
 double EstimateListGrowth(double rate, double target_rate) {

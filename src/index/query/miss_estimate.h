@@ -20,6 +20,9 @@ double GetAllowedMissRate(const pb::RecallPromise& promise);
 // The fewest results, and the fewest lists, from which the estimate is precise enough.
 size_t GetMinSampleSize(const pb::RecallPromise& promise);
 
+// The results on each side of the k-th that determine the density of distances there.
+size_t GetWindowRadius(size_t k);
+
 // The results that the estimate uses: the first k, and those that show the density after them.
 size_t GetSampleSize(const pb::RecallPromise& promise, size_t k);
 
@@ -39,6 +42,8 @@ struct MissEstimateInputs {
   // False if calibration covers the misses of the codes, which then count as 0.
   bool checks_codes = true;
   bool uses_precise_lists = false;
+  // See EstimateCapMissRate.
+  double cap_miss_rate = 0;
 };
 
 // Expected shares of the k nearest eligible rows.
@@ -51,6 +56,10 @@ struct MissRates {
 };
 
 MissRates EstimateMissRates(const MissEstimateInputs& inputs);
+
+// The probability that a normal error with the standard deviation `error` > 0 moves a distance
+// across a cutoff that is `gap` before or after it.
+double EstimateCrossingProbability(double gap, double error);
 
 // The factor for the list count that lowers MissRates::unread_lists from `rate` to `target_rate`.
 double EstimateListGrowth(double rate, double target_rate);

@@ -60,7 +60,8 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
       routing_, query_,
       {.probe_k = query_.fixed_probe_k.value_or(model.GetProbeK(k, state_.planned_removed_count)),
        .row_count = k + state_.planned_removed_count,
-       .min_list_count = needs_all_rows ? routing.vector_count : 0});
+       .min_list_count = needs_all_rows ? routing.vector_count : 0,
+       .may_defer_shards = !state_.measures_scans});
   ContinuePlan();
 }
 
@@ -81,7 +82,7 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
       query_.shared_eligibility != nullptr ? query_.shared_eligibility : &own_eligibility_;
   scans_.Clear();
   written_task_ = {.max_distance = -kInfinity};
-  state_ = {};
+  state_ = {.measures_scans = query_.needs_errors && routing.has_distance_errors};
   AllowForRemovedRows();
 }
 
@@ -220,9 +221,11 @@ bool QueryPlan::ExtendWrittenRows(float max_distance) {
   return true;
 }
 
-void QueryPlan::ResumeWithK(size_t k, size_t candidate_count) {
+void QueryPlan::ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate) {
   CHECK(step_ >= Step::kAwaitDepth && k >= query_.k && candidate_count > 0);
-  if (k == query_.k && step_ == Step::kDone) return;
+  const bool has_new_misses = std::exchange(state_.cap_miss_rate, cap_miss_rate) < cap_miss_rate;
+  if (k == query_.k && step_ == Step::kDone && !has_new_misses) return;
+  if (cap_miss_rate > 0 && routing_.has_distance_errors) state_.checks = Checks::kListsAndCodes;
   query_.candidate_count = candidate_count;
   if (std::exchange(query_.k, k) < k) {
     const size_t spare_result_count = state_.spare_result_count;
@@ -305,7 +308,8 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
        state_.result_count < kMaxScanResultCount);
   bool lacks_measurements = state_.checks == Checks::kListsAndCodes && !state_.measures_scans &&
                             (routing_.has_distance_errors || query_.filter == nullptr);
-  if (NeedsPreciseLists(depth_ratio) && (!state_.measures_scans || CountPreciseLists() > 0)) {
+  if ((state_.cap_miss_rate > 0 && CanUsePreciseLists()) ||
+      (NeedsPreciseLists(depth_ratio) && (!state_.measures_scans || CountPreciseLists() > 0))) {
     SwitchToPreciseLists(demand);
     lacks_measurements = true;
   } else if (is_short || lacks_results || has_new_probe_k) {
@@ -394,6 +398,7 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   if (planner_.is_exhaustive()) inputs.unread_list_ratio = 0;
   inputs.checks_codes = state_.checks == Checks::kListsAndCodes;
   inputs.uses_precise_lists = demand.uses_precise_lists;
+  inputs.cap_miss_rate = state_.cap_miss_rate;
   const MissRates rates = EstimateMissRates(inputs);
   if (rates.GetTotal() <= max_rate) {
     const bool has_too_few_lists = state_.checks != Checks::kNone && !planner_.is_exhaustive() &&

@@ -88,8 +88,10 @@ class QueryPlan {
   bool MayOmitCandidates(float max_distance) const;
   // Enters kSearchWrittenRows and returns true, unless candidates() has those up to `max_distance`.
   bool ExtendWrittenRows(float max_distance);
-  // Continues as a query for `k` >= k(), whose further scans yield `candidate_count` results.
-  void ResumeWithK(size_t k, size_t candidate_count);
+  // Continues as a query for `k` >= k(), whose further scans yield `candidate_count` results. A
+  // positive `cap_miss_rate` adds to the misses of the codes, which calibration then does not
+  // cover.
+  void ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate);
   float GetDistanceOffset() const;
 
   std::span<const float> vector() const { return query_.vector; }
@@ -130,6 +132,7 @@ class QueryPlan {
     bool has_fixed_lists = false;
     // Whether the lists were chosen for a smaller k.
     bool has_raised_k = false;
+    double cap_miss_rate = 0;
     // Set if they exceed the promise, and no further batch would change that.
     MissRates miss_rates;
     size_t scanned_list_count = 0;

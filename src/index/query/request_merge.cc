@@ -9,46 +9,114 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "index/query/cap_misses.h"
+#include "index/query/miss_estimate.h"
+
 namespace flashvec {
+
+namespace {
+
+// Yields the results of all vectors in (distance, id) order.
+class ResultMerger {
+ public:
+  struct Entry {
+    auto operator<=>(const Entry&) const = default;
+
+    double distance = 0;
+    uint64_t id = 0;
+    VectorResults* vector = nullptr;
+    // In the `results` of `vector`.
+    size_t index = 0;
+  };
+
+  explicit ResultMerger(std::span<VectorResults> vectors) {
+    for (VectorResults& vector : vectors) PushEntry(vector, 0);
+  }
+
+  bool empty() const { return heads_.empty(); }
+
+  Entry PopEntry() {
+    const Entry entry = heads_.top();
+    heads_.pop();
+    PushEntry(*entry.vector, entry.index + 1);
+    return entry;
+  }
+
+ private:
+  void PushEntry(VectorResults& vector, size_t index) {
+    const MergedResult& results = *vector.results;
+    if (index == std::min(results.ids.size(), vector.max_depth)) return;
+    heads_.emplace(results.distances[index] + vector.distance_offset, results.ids[index], &vector,
+                   index);
+  }
+
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> heads_;
+};
+
+// Numbers the groups of ascending rows, and the rows of each group.
+class GroupCounter {
+ public:
+  explicit GroupCounter(size_t expected_group_count) : groups_(expected_group_count) {}
+
+  const std::vector<CappedRow>& rows() const { return rows_; }
+
+  // Returns the number of earlier rows with `key`, or 0 if that is empty.
+  size_t AddRow(const ResultMerger::Entry& entry, std::string_view key) {
+    const std::vector<float>& errors = entry.vector->results->errors;
+    Group own_group = {.index = static_cast<uint32_t>(rows_.size())};
+    Group& group = key.empty() ? own_group : groups_.try_emplace(key, own_group).first->second;
+    rows_.emplace_back(entry.distance, errors.empty() ? 0 : errors[entry.index], group.index,
+                       group.row_count);
+    return group.row_count++;
+  }
+
+ private:
+  struct Group {
+    uint32_t index = 0;
+    uint32_t row_count = 0;
+  };
+
+  absl::flat_hash_map<std::string_view, Group> groups_;
+  std::vector<CappedRow> rows_;
+};
+
+}  // namespace
 
 void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupCap& cap,
                         RequestAnswer& answer) {
-  // The distance, the id and the vector of each vector's next result.
-  using Head = std::tuple<double, uint64_t, VectorResults*>;
-  std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
-  const auto push_head = [&heads](VectorResults& vector) {
-    if (vector.depth == vector.results->ids.size()) return;
-    heads.emplace(vector.results->distances[vector.depth] + vector.distance_offset,
-                  vector.results->ids[vector.depth], &vector);
-  };
-  for (VectorResults& vector : vectors) {
-    vector.depth = vector.answer_count = 0;
-    push_head(vector);
-  }
-
+  for (VectorResults& vector : vectors) vector.depth = vector.answer_count = 0;
   answer.ids.clear();
   answer.distances.clear();
   answer.capped_count = 0;
   answer.radius = std::numeric_limits<double>::infinity();
+  const bool has_cap = cap.max_row_count > 0;
+  ResultMerger merger(vectors);
   absl::flat_hash_set<uint64_t> merged_ids(vectors.size() > 1 ? 2 * k : 0);
-  absl::flat_hash_map<std::string_view, size_t> group_sizes(cap.max_row_count > 0 ? k : 0);
-  while (!heads.empty() && answer.ids.size() < k) {
-    const auto [distance, id, vector] = heads.top();
-    heads.pop();
-    ++vector->depth;
-    push_head(*vector);
-    if (vectors.size() > 1 && !merged_ids.insert(id).second) continue;
-    const std::string_view group = cap.max_row_count > 0 ? cap.get_group_key(id) : "";
-    if (!group.empty() && ++group_sizes[group] > cap.max_row_count) {
+  const auto is_new = [&](uint64_t id) {
+    return vectors.size() == 1 || merged_ids.insert(id).second;
+  };
+  GroupCounter groups(has_cap ? k : 0);
+  while (!merger.empty() && answer.ids.size() < k) {
+    const ResultMerger::Entry entry = merger.PopEntry();
+    ++entry.vector->depth;
+    if (!is_new(entry.id)) continue;
+    if (has_cap && groups.AddRow(entry, cap.get_group_key(entry.id)) >= cap.max_row_count) {
       ++answer.capped_count;
       continue;
     }
-    ++vector->answer_count;
-    answer.ids.push_back(id);
-    answer.distances.push_back(static_cast<float>(distance));
-    if (answer.ids.size() == k) answer.radius = distance;
+    ++entry.vector->answer_count;
+    answer.ids.push_back(entry.id);
+    answer.distances.push_back(static_cast<float>(entry.distance));
+    if (answer.ids.size() == k) answer.radius = entry.distance;
   }
   SortTiedIds(answer.distances, answer.ids);
+
+  const size_t depth = groups.rows().size();
+  while (has_cap && !merger.empty() && groups.rows().size() < depth + GetWindowRadius(depth)) {
+    const ResultMerger::Entry entry = merger.PopEntry();
+    if (is_new(entry.id)) groups.AddRow(entry, cap.get_group_key(entry.id));
+  }
+  answer.cap_miss_rate = EstimateCapMissRate(groups.rows(), depth, cap.max_row_count);
 }
 
 void SortTiedIds(std::span<const float> distances, std::span<uint64_t> ids) {

@@ -17,6 +17,8 @@ struct VectorResults {
   const MergedResult* results = nullptr;
   // Adding it makes the distances of `results` comparable with those of other vectors.
   double distance_offset = 0;
+  // Only this many first `results` count.
+  size_t max_depth = SIZE_MAX;
 
   // The output. The *depth* is the number of `results` up to the last row of the answer, including
   // capped rows and those that are nearer to another vector.
@@ -40,6 +42,8 @@ struct RequestAnswer {
   size_t capped_count = 0;
   // The unrounded distance of the k-th row, or infinity if there is none.
   double radius = 0;
+  // See EstimateCapMissRate.
+  double cap_miss_rate = 0;
 };
 
 // Overwrites `answer` and the outputs of `vectors`. The distance of an id is its smallest.

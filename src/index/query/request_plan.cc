@@ -24,6 +24,8 @@ constexpr double kMaxDepthGrowth = 16;
 // Vectors whose plans miss the target may together lower the recall by this share of the allowed
 // miss rate, which the margin of calibration covers.
 constexpr double kToleratedMissShare = 0.05;
+// The same for RequestAnswer::cap_miss_rate, which overstates the misses of ordinary groups.
+constexpr double kToleratedCapMissShare = 0.15;
 
 }  // namespace
 
@@ -38,17 +40,18 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
 
   QuerySpec query = request_.query;
   query.shared_eligibility = &eligibility_;
-  if (HasUnknownDepths()) {
+  query.needs_errors = request_.max_per_group > 0;
+  if (request_.k_per_vector > 0) {
+    query.k = request_.max_per_group > 0 ? request_.k_per_vector
+                                         : std::min(request_.k_per_vector, query.k);
+  } else if (MergesResults()) {
     const double share = vector_count == 1 ? kDepthMargin : kFirstShare / vector_count;
     // A smaller k would read the same lists, or too few to estimate from.
     const size_t min_k =
         std::max<size_t>(routing.promise->min_k(), GetMinSampleSize(*routing.promise));
     query.k = std::max<size_t>(std::llround(share * query.k), std::min(query.k, min_k));
-    query.candidate_count = GetCandidateCount(query.k);
-  } else if (request_.k_per_vector > 0) {
-    query.k = request_.max_per_group > 0 ? request_.k_per_vector
-                                         : std::min(request_.k_per_vector, query.k);
   }
+  if (MergesResults()) query.candidate_count = GetCandidateCount(query.k);
   const size_t dimension = request_.query.vector.size() / vector_count;
   for (size_t i = 0; i < vector_count; ++i) {
     query.vector = request_.query.vector.subspan(i * dimension, dimension);
@@ -58,6 +61,7 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
 }
 
 size_t RequestPlan::GetCandidateCount(size_t k) const {
+  if (request_.k_per_vector > 0) return k;
   const bool has_cap = request_.max_per_group > 0;
   if (scan_step_count_ == 0) {
     return std::llround((has_cap ? kFirstCandidateRatio : 1) * request_.query.k);
@@ -82,7 +86,7 @@ void RequestPlan::EnterNextStep() {
     ResumePlans();
   }
   if (exceeds_depth_limit_) step_ = Step::kDone;
-  if (step_ == Step::kDone && !HasUnknownDepths()) MergeResults();
+  if (step_ == Step::kDone && !MergesResults()) MergeResults();
   active_plans_.clear();
   pending_tasks_.clear();
   for (QueryPlan& plan : GetPlans()) {
@@ -97,10 +101,8 @@ void RequestPlan::MergeResults() {
   vector_results_.clear();
   for (const QueryPlan& plan : GetPlans()) {
     attributes_.AddResults(plan);
-    vector_results_.push_back(
-        {HasUnknownDepths() ? &plan.candidates() : &plan.answer(), plan.GetDistanceOffset()});
-    // QueryPlan::answer includes the offset.
-    if (!HasUnknownDepths()) vector_results_.back().distance_offset = 0;
+    vector_results_.push_back({&plan.candidates(), plan.GetDistanceOffset(),
+                               request_.k_per_vector > 0 ? plan.k() : SIZE_MAX});
   }
   if (!MergesResults()) return;
   const auto get_group_key = [this](uint64_t id) { return attributes_.GetKey(id, 0); };
@@ -108,25 +110,36 @@ void RequestPlan::MergeResults() {
                      answer_);
 }
 
+float RequestPlan::GetRadius(size_t vector_index) const {
+  const VectorResults& vector = vector_results_[vector_index];
+  if (request_.k_per_vector == 0)
+    return static_cast<float>(answer_.radius - vector.distance_offset);
+  const std::vector<float>& distances = vector.results->distances;
+  return distances.size() < vector.max_depth ? HUGE_VALF : distances[vector.max_depth - 1];
+}
+
 void RequestPlan::ResumePlans() {
-  const auto get_radius = [this](size_t i) {
-    return static_cast<float>(answer_.radius - vector_results_[i].distance_offset);
-  };
   bool lacks_written_rows = false;
   for (size_t i = 0; i < request_.vector_count; ++i) {
-    lacks_written_rows |= plans_[i]->ExtendWrittenRows(get_radius(i));
+    lacks_written_rows |= plans_[i]->ExtendWrittenRows(GetRadius(i));
   }
   if (lacks_written_rows) return;
 
+  const double cap_miss_rate = answer_.cap_miss_rate > kToleratedCapMissShare * (1 - recall_target_)
+                                   ? answer_.cap_miss_rate
+                                   : 0;
   const bool is_covered = AreDepthsCovered();
   for (size_t i = 0; i < request_.vector_count; ++i) {
     QueryPlan& plan = *plans_[i];
     const size_t depth = vector_results_[i].depth;
-    // A plan whose k exceeds its candidates scans again.
-    size_t k = plan.MayOmitCandidates(get_radius(i)) ? std::max(plan.k(), depth + 1) : plan.k();
-    if (!is_covered) k = std::max(k, std::min(PredictDepth(i), kMaxCappedDepth));
+    size_t k = plan.k();
+    if (request_.k_per_vector == 0) {
+      // A plan whose k exceeds its candidates scans again.
+      if (plan.MayOmitCandidates(GetRadius(i))) k = std::max(k, depth + 1);
+      if (!is_covered) k = std::max(k, std::min(PredictDepth(i), kMaxCappedDepth));
+    }
     exceeds_depth_limit_ |= depth >= kMaxCappedDepth;
-    plan.ResumeWithK(k, GetCandidateCount(k));
+    plan.ResumeWithK(k, GetCandidateCount(k), depth > 0 ? cap_miss_rate : 0);
   }
 }
 

@@ -74,7 +74,6 @@ class RequestPlan {
     return std::span(plans_).first(request_.vector_count) |
            std::views::transform([](const auto& plan) -> QueryPlan& { return *plan; });
   }
-  bool HasUnknownDepths() const { return MergesResults() && request_.k_per_vector == 0; }
   // The results that a vector's scans must yield while its plan has `k`.
   size_t GetCandidateCount(size_t k) const;
 
@@ -85,6 +84,8 @@ class RequestPlan {
   void ResumePlans();
   bool AreDepthsCovered() const;
   size_t PredictDepth(size_t vector_index) const;
+  // The scan distance up to which the rows of a vector can change the answer.
+  float GetRadius(size_t vector_index) const;
 
   RequestSpec request_;
   double recall_target_ = 0;
