@@ -6,11 +6,12 @@ Adds six attributes to a dataset, and builds it on a local cluster in --director
   country  independent, with values for 50%, 10%, 1% and 0.01% of the rows
   topic    from 0 to 9,999 in the order of ten k-means cells, so a range is far from most queries
   active   independent, and true for 90%
-  brand    independent, with 1,000 values of Zipf-distributed shares
+  brand    1,000 values of Zipf-distributed shares, in the order of a noisy projection of the row
   tags     independent lists of up to 3 of 1,000 values
 
-Prints one row for each filter, and the audit's figure for all. The exit status is 1 if a filter
-has a mean recall below the target. With an index in --directory, the build is skipped.
+Prints one row for each filter, and the audit's figure for all. `batches` is their mean number.
+The exit status is 1 if a filter has a mean recall below the target. With an index in --directory,
+the build is skipped.
 """
 
 import argparse
@@ -28,6 +29,7 @@ import pyarrow.parquet as pq
 from benchmarks.check_recall import TARGET, report_audit
 from benchmarks.datasets.matrix_file import read_matrix
 from benchmarks.exact_search import ExactSearch
+from benchmarks.node_stats import fetch_node_stats
 from benchmarks.run_benchmark import (
     INDEX,
     find_split,
@@ -45,7 +47,7 @@ BRAND_COUNT = TAG_COUNT = 1000
 MIN_K, MAX_K = 1000, 3000
 SHARES = {"us": 0.5, "de": 0.1, "nz": 0.01, "va": 0.0001, "none": 0.0}
 OTHER_COUNTRY_COUNT = 50
-HEADER = "  share recall  error   tail   lists      MB   ratio filter"
+HEADER = "  share recall  error   tail   lists batches      MB   ratio filter"
 
 
 def create_attributes(base: np.ndarray) -> dict[str, np.ndarray]:
@@ -59,7 +61,7 @@ def create_attributes(base: np.ndarray) -> dict[str, np.ndarray]:
     ranks = (base @ centroids.T).argmax(axis=1).argsort(kind="stable").argsort()
     other_share = (1 - sum(SHARES.values())) / OTHER_COUNTRY_COUNT
     shares = SHARES | {f"c{number}": other_share for number in range(OTHER_COUNTRY_COUNT)}
-    return {
+    attributes = {
         "price": generator.integers(VALUE_COUNT, size=len(base)),
         "country": generator.choice(list(shares), len(base), p=list(shares.values())),
         "topic": ranks * VALUE_COUNT // len(base),
@@ -68,6 +70,9 @@ def create_attributes(base: np.ndarray) -> dict[str, np.ndarray]:
         # A negative element is omitted.
         "tags": generator.integers(-TAG_COUNT, TAG_COUNT, (len(base), 3)),
     }
+    projections = base @ generator.standard_normal(base.shape[1], np.float32)
+    brand_ranks = generator.normal(projections, projections.std()).argsort().argsort()
+    return attributes | {"brand": np.sort(attributes["brand"])[brand_ranks]}
 
 
 def list_filters(attributes: dict[str, np.ndarray]) -> list[tuple[Filter, np.ndarray]]:
@@ -83,12 +88,24 @@ def list_filters(attributes: dict[str, np.ndarray]) -> list[tuple[Filter, np.nda
                 filters.append(({name: {"$lt": bound}}, values < bound))
     brand, tags, price = 200, [3, 7], VALUE_COUNT // 10
     is_cheap, has_tag = attributes["price"] < price, np.isin(attributes["tags"], tags).any(axis=1)
+    is_rare_country = attributes["country"] == "nz"
     return [
         *filters,
         ({"active": False}, ~attributes["active"]),
         ({"brand": 1}, attributes["brand"] == 1),
         ({"brand": brand, "price": {"$lt": price}}, (attributes["brand"] == brand) & is_cheap),
+        ({"country": "nz", "price": {"$lt": price}}, is_rare_country & is_cheap),
+        (
+            {"country": "de", "active": False, "price": {"$lt": price}},
+            (attributes["country"] == "de") & ~attributes["active"] & is_cheap,
+        ),
+        ({"tags": tags[0]}, (attributes["tags"] == tags[0]).any(axis=1)),
         ({"tags": {"$in": tags}}, has_tag),
+        ({"$or": [{"country": "nz"}, {"tags": {"$in": tags}}]}, is_rare_country | has_tag),
+        (
+            {"$or": [{"country": "va"}, {"tags": tags[0]}]},
+            (attributes["country"] == "va") | (attributes["tags"] == tags[0]).any(axis=1),
+        ),
         (
             {
                 "active": True,
@@ -132,8 +149,8 @@ def measure_filter(
     mask: np.ndarray,
 ) -> np.ndarray:
     """Returns the recall, the lists and the bytes of each query."""
-    # Each query with such a filter reads much of the index.
-    query_count = options.query_count // (1 if mask.mean() > 0.005 else 20)
+    # Such an answer has all matching rows.
+    query_count = options.query_count // (1 if mask.sum() > MIN_K else 20)
     queries = read_matrix(find_split(options.dataset, "query"))[:query_count]
     eligible_ids = np.flatnonzero(mask)
     if mask.any():
@@ -162,29 +179,55 @@ def measure_filter(
     return np.transpose(outcomes)
 
 
+def report_filter(
+    options: argparse.Namespace,
+    channel: grpc.Channel,
+    base: np.ndarray,
+    conditions: Filter,
+    mask: np.ndarray,
+    unfiltered_bytes: float | None,
+) -> tuple[float, float]:
+    """Prints a row below HEADER, and returns the mean recall and bytes."""
+    before = fetch_node_stats(options.directory).event_counts["repeated_scans"]
+    recalls, lists, byte_counts = measure_filter(options, channel, base, conditions, mask)
+    rescan_count = fetch_node_stats(options.directory).event_counts["repeated_scans"] - before
+    mean_bytes = byte_counts.mean()
+    print(
+        f"{mask.mean():7.2%} {recalls.mean():.4f}",
+        f"{recalls.std() / np.sqrt(len(recalls)):.4f}",
+        f"{np.mean(recalls < TARGET - 0.1 - 1e-9):6.2%} {lists.mean():7.0f}",
+        f"{1 + rescan_count / len(recalls):7.2f}",
+        f"{mean_bytes / 1e6:7.3f} {mean_bytes / (unfiltered_bytes or mean_bytes):7.2f}",
+        json.dumps(conditions),
+        flush=True,
+    )
+    return recalls.mean(), mean_bytes
+
+
+def read_node_address(directory: Path, name: str) -> str:
+    (config_path,) = directory.glob("node*/*.toml")
+    return str(tomllib.loads(config_path.read_text())["node"][name])
+
+
+def open_channel(directory: Path) -> grpc.Channel:
+    address = read_node_address(directory, "grpc_address")
+    return grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)])
+
+
 def check_index(options: argparse.Namespace) -> bool:
     base = np.array(read_matrix(find_split(options.dataset, "base"))[: options.row_count])
     attributes = create_attributes(base)
     build_index(options, base, attributes)
-    (node_config_path,) = options.directory.glob("node*/*.toml")
-    node = tomllib.loads(node_config_path.read_text())["node"]
     print(HEADER)
-    has_passed = True
-    with grpc.insecure_channel(node["grpc_address"], [("grpc.enable_http_proxy", 0)]) as channel:
+    has_passed, unfiltered_bytes = True, None
+    with open_channel(options.directory) as channel:
         for conditions, mask in list_filters(attributes):
-            recalls, lists, byte_counts = measure_filter(options, channel, base, conditions, mask)
-            if not conditions:
-                unfiltered_bytes = byte_counts.mean()
-            has_passed &= bool(recalls.mean() >= TARGET)
-            print(
-                f"{mask.mean():7.2%} {recalls.mean():.4f}",
-                f"{recalls.std() / np.sqrt(len(recalls)):.4f}",
-                f"{np.mean(recalls < TARGET - 0.1 - 1e-9):6.2%} {lists.mean():7.0f}",
-                f"{byte_counts.mean() / 1e6:7.3f} {byte_counts.mean() / unfiltered_bytes:7.2f}",
-                json.dumps(conditions),
-                flush=True,
+            recall, mean_bytes = report_filter(
+                options, channel, base, conditions, mask, unfiltered_bytes
             )
-    report_audit(node["http_address"], timeout_s=60)
+            unfiltered_bytes = unfiltered_bytes or mean_bytes
+            has_passed &= bool(recall >= TARGET)
+    report_audit(read_node_address(options.directory, "http_address"), timeout_s=60)
     return has_passed
 
 

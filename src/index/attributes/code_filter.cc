@@ -1,5 +1,7 @@
 #include "index/attributes/code_filter.h"
 
+#include <cmath>
+#include <iterator>
 #include <utility>
 
 #include <absl/strings/str_format.h>
@@ -82,6 +84,46 @@ bool AcceptsFrequentValue(const pb::AttributeColumn& column, const ColumnFilter&
          });
 }
 
+// The most rows whose lookup is worth it if it saves the lists of `query_count` typical filtered
+// queries. Only the first query reads a row, and the others find it in RAM.
+double CountAffordableLookups(const LookupOptions& options, double query_count) {
+  constexpr double kRowsPerQuery = 20'000;
+  // These take about the reads of one query.
+  constexpr double kMinRowCount = 128;
+  constexpr double kStoreRowsPerQuery = 1000;
+  constexpr double kStoreLatencyInQueries = 4;
+  return std::min(static_cast<double>(options.max_row_count),
+                  options.reads_store ? kStoreRowsPerQuery * (query_count - kStoreLatencyInQueries)
+                                      : kRowsPerQuery * query_count + kMinRowCount);
+}
+
+// An upper bound of the rows of the lists whose updated key meets `condition`.
+uint64_t CountMatchingUpdates(const pb::AttributeColumn& column, const ColumnUpdates& updates,
+                              const ColumnFilter& condition) {
+  if (updates.IsEmpty()) return 0;
+  const uint64_t count = condition.is_negated
+                             ? updates.updated_row_count() - updates.null_count()
+                             : updates.CountRowsInRanges(column, condition.key_ranges);
+  return count + (condition.accepts_null ? updates.null_count() : 0);
+}
+
+std::optional<std::string_view> FindUpdatedKey(const ColumnFilter& condition, uint64_t id,
+                                               uint64_t after_revision, uint64_t revision) {
+  if (condition.updates == nullptr) return std::nullopt;
+  return condition.updates->FindKey(condition.updates->latest_updates().FindValue(id),
+                                    after_revision, revision);
+}
+
+std::string_view GetTupleKey(std::string_view tuple, int column_index) {
+  for (int i = 0; i < column_index; ++i) ConsumeKey(tuple);
+  return ConsumeKey(tuple);
+}
+
+void AppendConditionIndices(const FilterNode& node, std::vector<uint32_t>& indices) {
+  indices.insert(indices.end(), node.condition_indices.begin(), node.condition_indices.end());
+  for (const FilterNode& child : node.children) AppendConditionIndices(child, indices);
+}
+
 }  // namespace
 
 absl::Status CheckFilterSize(const v1::Filter& filter) {
@@ -160,51 +202,129 @@ void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
 }
 
 void CodeFilter::ChooseAccessPath(const AttributeColumns& columns) {
-  const auto is_bounded_by_ranges = [&](const ColumnFilter& condition) {
-    return !condition.is_negated && !condition.has_matching_updates &&
-           !(condition.accepts_null && MayHaveNulls(columns[condition.column_index]));
-  };
-  is_unsatisfiable_ = !root_.Evaluate([&](uint32_t index) {
-    return !conditions_[index].ranges.empty() || !is_bounded_by_ranges(conditions_[index]);
-  });
-  value_group_.reset();
-  for (const uint32_t index : root_.condition_indices) {
-    const ColumnFilter& condition = conditions_[index];
-    if (!HasValueLists(columns[condition.column_index]) || !is_bounded_by_ranges(condition) ||
-        (value_group_ && condition.row_share >= value_group_share()) ||
-        AcceptsFrequentValue(columns[condition.column_index], condition)) {
-      continue;
-    }
-    value_condition_index_ = index;
-    value_group_ =
-        std::count_if(columns.begin(), columns.begin() + condition.column_index, HasValueLists);
+  value_cover_ = FindValueCover(columns, root_);
+  value_group_mask_ = 0;
+  if (!value_cover_) return;
+  for (const uint32_t index : value_cover_->condition_indices) {
+    const auto column = columns.begin() + conditions_[index].column_index;
+    value_group_mask_ |= 1U << std::count_if(columns.begin(), column, HasValueLists);
   }
+}
+
+std::optional<CodeFilter::ValueCover> CodeFilter::FindValueCover(const AttributeColumns& columns,
+                                                                 const FilterNode& node) const {
+  std::vector<std::optional<ValueCover>> covers;
+  for (const uint32_t index : node.condition_indices) {
+    covers.push_back(FindValueCover(columns, index));
+  }
+  for (const FilterNode& child : node.children) covers.push_back(FindValueCover(columns, child));
+  if (!node.is_disjunction) {
+    const auto best = std::ranges::min_element(covers, {}, [](const auto& cover) {
+      return !cover ? HUGE_VAL : cover->condition_indices.empty() ? -1 : cover->row_share;
+    });
+    return best != covers.end() ? *best : std::nullopt;
+  }
+  ValueCover result;
+  for (const std::optional<ValueCover>& cover : covers) {
+    if (!cover) return std::nullopt;
+    std::ranges::copy(cover->condition_indices, std::back_inserter(result.condition_indices));
+    result.row_share += cover->row_share;
+  }
+  return result.row_share < kMinFrequentShare ? std::optional(result) : std::nullopt;
+}
+
+std::optional<CodeFilter::ValueCover> CodeFilter::FindValueCover(const AttributeColumns& columns,
+                                                                 uint32_t condition_index) const {
+  const ColumnFilter& condition = conditions_[condition_index];
+  const pb::AttributeColumn& column = columns[condition.column_index];
+  if (condition.is_negated || condition.has_matching_updates ||
+      (condition.accepts_null && MayHaveNulls(column))) {
+    return std::nullopt;
+  }
+  if (condition.ranges.empty()) return ValueCover();
+  if (!HasValueLists(column) || AcceptsFrequentValue(column, condition)) return std::nullopt;
+  return ValueCover{{condition_index}, condition.row_share};
+}
+
+bool CodeFilter::NeedsValueList(int column_index, uint64_t min_code, uint64_t max_code) const {
+  if (!value_cover_) return false;
+  return std::ranges::any_of(value_cover_->condition_indices, [&](uint32_t index) {
+    const ColumnFilter& condition = conditions_[index];
+    if (condition.column_index != column_index) return false;
+    const auto range = std::ranges::lower_bound(condition.ranges, min_code, {}, &CodeRange::upper);
+    return range != condition.ranges.end() && range->lower < max_code;
+  });
 }
 
 double CodeFilter::EstimateRowShare() const {
   return root_.ComputeProbability([this](uint32_t index) { return conditions_[index].row_share; });
 }
 
-std::vector<float> CodeFilter::EstimateUpdatedShares(const AttributeColumns& columns,
-                                                     std::span<const ColumnUpdates> updates,
-                                                     uint64_t row_count) const {
+void CodeFilter::PlanForUpdates(const AttributeColumns& columns,
+                                std::span<const ColumnUpdates> updates, uint64_t revision,
+                                uint64_t row_count, LookupOptions lookups) {
   const auto to_share = [row_count](uint64_t count) {
     return std::min(1.0, static_cast<double>(count) / static_cast<double>(row_count));
   };
-  std::vector<float> shares(conditions_.size());
-  std::ranges::transform(conditions_, shares.begin(), [&](const ColumnFilter& condition) {
+  std::vector<uint64_t> matching_counts;
+  std::vector<float> shares;
+  for (const ColumnFilter& condition : conditions_) {
     const ColumnUpdates& column_updates = updates[condition.column_index];
-    if (column_updates.IsEmpty()) return 0.0;
-    uint64_t matching_count = condition.accepts_null ? column_updates.null_count() : 0;
-    matching_count += condition.is_negated
-                          ? column_updates.updated_row_count() - column_updates.null_count()
-                          : column_updates.CountRowsInRanges(columns[condition.column_index],
-                                                             condition.key_ranges);
-    if (matching_count == 0) return 0.0;
-    return to_share(std::min(matching_count, column_updates.updated_row_count())) +
-           condition.row_share * (1 - to_share(column_updates.updated_row_count()));
-  });
-  return shares;
+    const uint64_t updated_count = column_updates.updated_row_count();
+    const uint64_t count = matching_counts.emplace_back(
+        CountMatchingUpdates(columns[condition.column_index], column_updates, condition));
+    const double share = to_share(std::min(count, updated_count)) +
+                         condition.row_share * (1 - to_share(updated_count));
+    shares.push_back(count > 0 ? static_cast<float>(share) : 0);
+  }
+  if (std::ranges::count(shares, 0) < std::ssize(shares)) {
+    CodeFilter scanning_filter = *this;
+    scanning_filter.ApplyUpdates(columns, updates, revision, shares);
+    scanning_filter.ChooseLookups(columns, matching_counts, lookups);
+    lookup_condition_indices_ = std::move(scanning_filter.lookup_condition_indices_);
+  }
+  for (const uint32_t index : lookup_condition_indices_) {
+    shares[index] = 0;
+    lookup_count_ += matching_counts[index];
+  }
+  ApplyUpdates(columns, updates, revision, shares);
+}
+
+// The lists that a query reads are about inversely proportional to the matching share of their
+// entries. So value lists for an operand of the root save those of several queries if its share is
+// a fraction of that of the access path so far.
+void CodeFilter::ChooseLookups(const AttributeColumns& columns,
+                               std::span<const uint64_t> matching_counts, LookupOptions options) {
+  std::vector<std::pair<double, std::vector<uint32_t>>> operands;
+  for (const uint32_t index : root_.condition_indices) {
+    operands.push_back({conditions_[index].row_share, {index}});
+  }
+  for (const FilterNode& child : root_.children) {
+    auto& [share, indices] = operands.emplace_back();
+    share = child.ComputeProbability([this](uint32_t i) { return conditions_[i].row_share; });
+    AppendConditionIndices(child, indices);
+  }
+  std::ranges::sort(operands);
+  for (auto& [share, indices] : operands) {
+    std::erase_if(indices, [&](uint32_t index) {
+      return matching_counts[index] == 0 || conditions_[index].is_negated;
+    });
+    uint64_t count = 0;
+    for (const uint32_t index : indices) count += matching_counts[index];
+    if (count == 0) continue;
+    const double scanned_share = std::min(value_group_share(), kMaxShareForValueLists);
+    for (const uint32_t index : indices) conditions_[index].has_matching_updates = false;
+    ChooseAccessPath(columns);
+    const double new_share = IsUnsatisfiable() ? share : value_group_share();
+    const double saved_query_count = std::max(0.0, scanned_share / new_share - 1);
+    if (static_cast<double>(count) <= CountAffordableLookups(options, saved_query_count)) {
+      options.max_row_count -= count;
+      std::ranges::copy(indices, std::back_inserter(lookup_condition_indices_));
+    } else {
+      for (const uint32_t index : indices) conditions_[index].has_matching_updates = true;
+      ChooseAccessPath(columns);
+    }
+  }
 }
 
 void CodeFilter::ApplyUpdates(const AttributeColumns& columns,
@@ -222,19 +342,32 @@ void CodeFilter::ApplyUpdates(const AttributeColumns& columns,
   ChooseAccessPath(columns);
 }
 
+std::vector<uint64_t> CodeFilter::ListLookupIds(const AttributeColumns& columns) const {
+  std::vector<uint64_t> ids;
+  for (const uint32_t index : lookup_condition_indices_) {
+    const ColumnFilter& condition = conditions_[index];
+    condition.updates->AppendMatchingIds(columns[condition.column_index], condition, ids);
+  }
+  return ids;
+}
+
+bool CodeFilter::MatchesOnlyByLookup(uint64_t id, std::string_view tuple) const {
+  const auto is_met_in_scan = [&](uint32_t index) {
+    const ColumnFilter& condition = conditions_[index];
+    const bool matches_code = condition.MatchesKey(GetTupleKey(tuple, condition.column_index));
+    if (!matches_code && !condition.has_matching_updates) return false;
+    const auto key = FindUpdatedKey(condition, id, /*after_revision=*/0, revision_);
+    return key ? condition.MatchesKey(*key) : matches_code;
+  };
+  return !root_.Evaluate(is_met_in_scan) && MatchesWrittenRow(id, tuple, /*row_revision=*/0);
+}
+
 bool CodeFilter::MatchesWrittenRow(uint64_t id, std::string_view tuple,
                                    uint64_t row_revision) const {
   return root_.Evaluate([&](uint32_t index) {
     const ColumnFilter& condition = conditions_[index];
-    if (condition.updates != nullptr) {
-      const RecordHandle update = condition.updates->latest_updates().FindValue(id);
-      if (const auto key = condition.updates->FindKey(update, row_revision, revision_)) {
-        return condition.MatchesKey(*key);
-      }
-    }
-    std::string_view rest = tuple;
-    for (int i = 0; i < condition.column_index; ++i) ConsumeKey(rest);
-    return condition.MatchesKey(ConsumeKey(rest));
+    const auto key = FindUpdatedKey(condition, id, row_revision, revision_);
+    return condition.MatchesKey(key ? *key : GetTupleKey(tuple, condition.column_index));
   });
 }
 

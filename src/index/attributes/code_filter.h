@@ -24,6 +24,9 @@ inline constexpr size_t kMaxLogicalOperandCount = 512;
 inline constexpr size_t kMaxFilterValueCount = 4096;
 inline constexpr size_t kMaxFilterBytes = size_t{128} << 10;
 
+// Above this eligible share of the nearest lists, their copies save more reads than value lists do.
+inline constexpr double kMaxShareForValueLists = 0.2;
+
 // Returns INVALID_ARGUMENT if `filter` exceeds one of these limits.
 absl::Status CheckFilterSize(const v1::Filter& filter);
 
@@ -59,6 +62,13 @@ struct FilterNode {
   std::vector<FilterNode> children;
 };
 
+// How a query can look up rows by id.
+struct LookupOptions {
+  uint64_t max_row_count = 0;
+  // Whether the first lookup of a row waits for the object store instead of a drive.
+  bool reads_store = false;
+};
+
 // Immutable and thread-safe. The default accepts every row.
 class CodeFilter {
  public:
@@ -71,18 +81,30 @@ class CodeFilter {
   void AddCondition(const AttributeColumns& columns, int column_index,
                     std::vector<CodeRange> ranges);
 
-  // Returns for each of conditions() the share of the `row_count` rows of the lists that it accepts
-  // after `updates`, or 0 if no update meets it. `updates` has one element for each attribute.
-  std::vector<float> EstimateUpdatedShares(const AttributeColumns& columns,
-                                           std::span<const ColumnUpdates> updates,
-                                           uint64_t row_count) const;
-  // Makes the filter see the `updates` up to `revision`, which must outlive it. `updated_shares` is
-  // the result of EstimateUpdatedShares at exactly that revision.
+  // Makes the filter see the `updates`, which have exactly the `revision` and must outlive it.
+  // `updates` has one element for each attribute, and the lists have `row_count` rows.
+  //
+  // A row that meets a condition only by an update is in lists that the condition would skip. So
+  // either the query skips none, or it looks such rows up by id. The filter chooses the latter
+  // where it costs less; see journal/attribute-updates.md.
+  void PlanForUpdates(const AttributeColumns& columns, std::span<const ColumnUpdates> updates,
+                      uint64_t revision, uint64_t row_count, LookupOptions lookups);
+  // Repeats that choice from its updated_shares(), with `updates` that may also have later ones.
+  // The result only serves to rank and scan lists and to test written rows.
   void ApplyUpdates(const AttributeColumns& columns, std::span<const ColumnUpdates> updates,
                     uint64_t revision, std::span<const float> updated_shares);
-  // Those of ApplyUpdates, or 0 and empty.
+  // Without updates, 0 and empty. A condition has its share of the rows after the updates, or 0
+  // unless it has ColumnFilter::has_matching_updates.
   uint64_t revision() const { return revision_; }
   std::span<const float> updated_shares() const { return updated_shares_; }
+
+  // Whether scans omit some matching rows. The query then has to look up ListLookupIds(), which may
+  // repeat, and add the rows for which MatchesOnlyByLookup is true. `tuple` is that of the build.
+  bool NeedsLookups() const { return !lookup_condition_indices_.empty(); }
+  // About the size of ListLookupIds().
+  uint64_t lookup_count() const { return lookup_count_; }
+  std::vector<uint64_t> ListLookupIds(const AttributeColumns& columns) const;
+  bool MatchesOnlyByLookup(uint64_t id, std::string_view tuple) const;
 
   // A conjunction.
   const FilterNode& root() const { return root_; }
@@ -91,18 +113,17 @@ class CodeFilter {
   // The share of all rows that match, if the conditions are independent.
   double EstimateRowShare() const;
 
-  // Among the groups of value lists that each partition has, the index of the one with the fewest
-  // rows to read. Nothing if no group has all matching rows.
-  std::optional<uint32_t> value_group() const { return value_group_; }
-  // The condition that selects the lists of that group, or null.
-  const ColumnFilter* GetValueCondition() const {
-    return value_group_ ? &conditions_[value_condition_index_] : nullptr;
-  }
-  // Its share of the rows, or else 1.
-  double value_group_share() const { return value_group_ ? GetValueCondition()->row_share : 1; }
+  // Bit i stands for the i-th group of value lists of each partition. Those groups together have
+  // all matching rows, and the fewest others. 0 if no groups have them all.
+  uint32_t value_group_mask() const { return value_group_mask_; }
+  // Whether a list of those groups, with the codes from `min_code` to `max_code` of the attribute
+  // `column_index`, is needed.
+  bool NeedsValueList(int column_index, uint64_t min_code, uint64_t max_code) const;
+  // The share of the rows in the needed lists, or 1 without such groups.
+  double value_group_share() const { return value_cover_ ? value_cover_->row_share : 1; }
 
   // Whether no row of the lists can match.
-  bool IsUnsatisfiable() const { return is_unsatisfiable_; }
+  bool IsUnsatisfiable() const { return value_cover_ && value_cover_->condition_indices.empty(); }
 
   // Whether it is unlike the conjunctions of ranges that calibration samples, so that histograms
   // may say little about which lists have eligible entries: it has a disjunction, or accepts nulls,
@@ -120,20 +141,34 @@ class CodeFilter {
   bool MatchesWrittenRow(uint64_t id, std::string_view tuple, uint64_t row_revision) const;
 
  private:
+  // Conditions with value lists, of which each matching entry meets at least one.
+  struct ValueCover {
+    std::vector<uint32_t> condition_indices;
+    double row_share = 0;
+  };
+
   // Adds `filter`, or with `is_negated` its negation, to the operands of `node`.
   absl::Status AddFilter(const AttributeColumns& columns, const v1::Filter& filter, bool is_negated,
                          FilterNode& node);
   absl::Status AddOperand(const AttributeColumns& columns, const v1::FilterCondition& condition,
                           bool is_negated, FilterNode& node);
   void ChooseAccessPath(const AttributeColumns& columns);
+  std::optional<ValueCover> FindValueCover(const AttributeColumns& columns,
+                                           const FilterNode& node) const;
+  std::optional<ValueCover> FindValueCover(const AttributeColumns& columns,
+                                           uint32_t condition_index) const;
+  // Adds to `lookup_condition_indices_`, given the updates that meet each condition.
+  void ChooseLookups(const AttributeColumns& columns, std::span<const uint64_t> matching_counts,
+                     LookupOptions options);
 
   std::vector<ColumnFilter> conditions_;
   FilterNode root_;
-  bool is_unsatisfiable_ = false;
-  std::optional<uint32_t> value_group_;
-  uint32_t value_condition_index_ = 0;
+  std::optional<ValueCover> value_cover_;
+  uint32_t value_group_mask_ = 0;
   uint64_t revision_ = 0;
   std::vector<float> updated_shares_;
+  std::vector<uint32_t> lookup_condition_indices_;
+  uint64_t lookup_count_ = 0;
 };
 
 }  // namespace flashvec

@@ -98,7 +98,8 @@ struct ColumnFilter {
 
   // Null if the column has none.
   const ColumnUpdates* updates = nullptr;
-  // An update may have made a row match. No value list or summary then tells where it is.
+  // Whether a scan must also return the entries that match only by an update. No value list or
+  // summary tells where they are. If false, there are none, or they are looked up by id.
   bool has_matching_updates = false;
 };
 

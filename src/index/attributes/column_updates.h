@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include <absl/base/prefetch.h>
 
@@ -18,6 +19,8 @@
 #include "util/record_arena.h"
 
 namespace flashvec {
+
+struct ColumnFilter;
 
 // The updates so far. Thread-safe, also while further ones are applied.
 class ColumnUpdates {
@@ -37,18 +40,32 @@ class ColumnUpdates {
 
   // All three are upper bounds, and concern the rows of the version's lists.
   uint64_t updated_row_count() const { return updated_row_count_; }
-  uint64_t null_count() const { return histogram_->back(); }
+  uint64_t null_count() const { return buckets_->back().row_count; }
   uint64_t CountRowsInRanges(const pb::AttributeColumn& column,
                              std::span<const KeyRange> ranges) const;
 
+  // Appends the id of each row of the lists whose updated key meets `condition`, which is not
+  // negated. Ids may repeat, and some may meet it only by an earlier update.
+  void AppendMatchingIds(const pb::AttributeColumn& column, const ColumnFilter& condition,
+                         std::vector<uint64_t>& ids) const;
+
  private:
   friend class ColumnUpdateWriter;
-  // Counts each element of a list. The nulls follow the buckets.
-  using Histogram = std::array<uint32_t, kBucketCount + 1>;
+  // The updates with a key in one range. Counts each element of a list.
+  struct Bucket {
+    uint32_t row_count = 0;
+    // The first `size` of `updates` include the latest update of each of those rows, and never
+    // change.
+    uint32_t size = 0;
+    uint32_t capacity = 0;
+    std::shared_ptr<RecordHandle[]> updates;
+  };
+  // The last one has the nulls.
+  using Buckets = std::array<Bucket, kBucketCount + 1>;
 
   std::shared_ptr<const ConcurrentIdMap::Table> latest_updates_;
   std::shared_ptr<const RecordArena> records_;
-  std::shared_ptr<const Histogram> histogram_;
+  std::shared_ptr<const Buckets> buckets_;
   uint64_t updated_row_count_ = 0;
 };
 
@@ -63,17 +80,22 @@ class ColumnUpdateWriter {
 
   ColumnUpdates TakeSnapshot() const;
   size_t GetMemoryBytes() const {
-    return sizeof(*this) + latest_updates_.GetMemoryBytes() + records_->GetMemoryBytes();
+    return sizeof(*this) + latest_updates_.GetMemoryBytes() + records_->GetMemoryBytes() +
+           total_capacity_ * sizeof(RecordHandle);
   }
 
  private:
-  // Adds `change` to the buckets of `key`. Returns an UpdateRecord::bucket.
-  uint32_t CountKey(std::string_view key, int change);
+  // Adds `update` to the buckets of `key`. Returns an UpdateRecord::bucket.
+  uint32_t AddToBuckets(std::string_view key, RecordHandle update);
+  void DecrementRowCount(uint32_t bucket_index);
+  // Copies the updates that are still the latest of their rows to a new array with spare room.
+  void ReallocateBucket(ColumnUpdates::Bucket& bucket);
 
   const pb::AttributeColumn& column_;
   ConcurrentIdMap latest_updates_;
   std::shared_ptr<RecordArena> records_ = std::make_shared<RecordArena>();
-  ColumnUpdates::Histogram histogram_ = {};
+  ColumnUpdates::Buckets buckets_;
+  size_t total_capacity_ = 0;
   uint64_t updated_row_count_ = 0;
 };
 

@@ -213,11 +213,11 @@ struct GroupSummary {
     const auto value_column = summary[0] == 0 ? std::nullopt : std::optional(summary[0] - 1);
     if (summary.size() != layout.GetGroupBytes(block.list_count(), value_column)) return;
     bytes = summary.data();
-    const ColumnFilter* condition = filter.GetValueCondition();
-    if (condition == nullptr || condition->column_index != value_column) return;
-    value_filter = condition;
+    if (!value_column || filter.value_group_mask() == 0) return;
+    value_filter = &filter;
+    column_index = *value_column;
     code_bounds = bytes + layout.GetListOffset(block.list_count());
-    code_bits = layout.sections[condition->column_index].code_bits;
+    code_bits = layout.sections[column_index].code_bits;
   }
 
   void PrefetchList(const SummaryLayout& layout, ListId id) const {
@@ -228,19 +228,18 @@ struct GroupSummary {
   }
 
   bool ExcludesValueList(size_t list) const {
-    if (value_filter == nullptr) return false;
-    const auto range = std::ranges::lower_bound(value_filter->ranges,
-                                                ReadPackedId(code_bounds, code_bits, 2 * list), {},
-                                                &CodeRange::upper);
-    return range == value_filter->ranges.end() ||
-           range->lower >= ReadPackedId(code_bounds, code_bits, 2 * list + 1);
+    return value_filter != nullptr &&
+           !value_filter->NeedsValueList(column_index,
+                                         ReadPackedId(code_bounds, code_bits, 2 * list),
+                                         ReadPackedId(code_bounds, code_bits, 2 * list + 1));
   }
 
   uint64_t first_list;          // Packed.
   const char* bytes = nullptr;  // Null if they are malformed, which excludes no list.
   SampleCounts samples;
   // Only for value lists.
-  const ColumnFilter* value_filter = nullptr;
+  const CodeFilter* value_filter = nullptr;
+  int column_index = 0;
   const char* code_bounds = nullptr;
   size_t code_bits = 0;
 };

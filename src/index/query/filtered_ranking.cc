@@ -32,9 +32,6 @@ constexpr double kRankedValueMassRatio = 5;
 // The features describe the ranking for this multiple of the unfiltered query's mass.
 constexpr double kFeatureMassRatio = 1.5;
 
-// Above this eligible share of the nearest lists, their copies save more reads than value lists do.
-constexpr double kMaxShareForValueLists = 0.2;
-
 // Below this multiple of its share of all rows, a filter avoids the query's nearest lists.
 constexpr double kMinLocalShareRatio = 0.5;
 
@@ -63,7 +60,7 @@ RankingOptions FilteredRanking::GetOptions() const {
   if (uses_value_lists_) {
     return {.group_count = hwy::DivCeil(width_, kCandidatesPerValuePartition),
             .candidate_limit = std::numeric_limits<uint32_t>::max(),
-            .value_group = query_.filter->value_group()};
+            .value_group_mask = query_.filter->value_group_mask()};
   }
   if (unfiltered_mass_ == 0 && query_.filter->value_group_share() < kMaxShareForValueLists) {
     // This ranking will probably only show that the query should use value lists.
@@ -81,7 +78,8 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   if (unfiltered_mass_ == 0) {
     unfiltered_mass_ = static_cast<double>(unfiltered_list_count);
     local_share_ = ComputeLocalShare();
-    uses_value_lists_ = query_.filter->value_group() && local_share_ < kMaxShareForValueLists;
+    uses_value_lists_ =
+        query_.filter->value_group_mask() != 0 && local_share_ < kMaxShareForValueLists;
     if (uses_value_lists_ || query_.filter->value_group_share() < kMaxShareForValueLists) {
       return false;
     }

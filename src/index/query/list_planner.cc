@@ -112,7 +112,7 @@ RankingOptions ListPlanner::GetPreciseOptions() const {
               std::max(kPrecisePartitionFactor * std::max(precise_partition_count_, filled_count),
                        demand_.min_list_count / kMaxPreciseListsPerPartition),
           .candidate_limit = demand_.min_list_count,
-          .value_group = routing_->precise_group};
+          .value_group_mask = 1U << routing_->precise_group};
 }
 
 size_t ListPlanner::ScalePreciseListCount(size_t typical_count) const {

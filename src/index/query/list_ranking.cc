@@ -1,6 +1,7 @@
 #include "index/query/list_ranking.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <limits>
 #include <tuple>
@@ -22,10 +23,13 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
                                std::vector<ScoredGroup>& groups) {
   const Router& router = *routing.router;
   const ShardMap& map = *routing.shard_map;
-  if (options.value_group) {
+  if (options.value_group_mask != 0) {
     groups.clear();
     for (const uint32_t partition : router.FindPartitions(query, options.group_count)) {
-      groups.push_back({.id = {partition, router.GetGroupCount(partition) + *options.value_group}});
+      for (uint32_t mask = options.value_group_mask; mask != 0; mask &= mask - 1) {
+        const uint32_t group = router.GetGroupCount(partition) + std::countr_zero(mask);
+        groups.push_back({.id = {partition, group}});
+      }
     }
   } else {
     router.FindGroups(query, options.group_count, options.min_primary_count, groups);
@@ -60,8 +64,10 @@ RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& 
 void ListRanking::Start(const RoutingData& routing, std::span<const float> query,
                         const ShardList& homes, const RankingOptions& options) {
   cover_ = FindCandidateGroups(routing, routing.MapQuery(query), homes, options, groups_);
-  has_all_groups_ = groups_.size() == (options.value_group ? routing.router->partition_count()
-                                                           : routing.router->group_count());
+  const size_t value_group_count =
+      size_t{routing.router->partition_count()} * std::popcount(options.value_group_mask);
+  has_all_groups_ =
+      groups_.size() == (value_group_count > 0 ? value_group_count : routing.router->group_count());
   candidates_.clear();
   const uint64_t total_weight = CreateTasks(*routing.shard_map);
   scored_task_count_ = 0;

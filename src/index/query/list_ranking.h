@@ -27,7 +27,7 @@ struct RoutingData {
   const pb::RecallPromise* promise = &pb::RecallPromise::default_instance();
   // False for the raw encoding.
   bool has_distance_errors = false;
-  // Codec::GetPreciseListCodec, and the RankingOptions::value_group of those lists.
+  // Codec::GetPreciseListCodec, and the index of those lists in RankingOptions::value_group_mask.
   const Codec* precise_codec = nullptr;
   uint32_t precise_group = 0;
   // Null stands for the identity.
@@ -48,9 +48,9 @@ struct RankingOptions {
   // other shards are then deferred: they are not asked for scores, and later read every list that
   // is as good as the last one chosen. That saves a round trip; see journal/query-protocol.md.
   bool may_defer_shards = false;
-  // If set, ranks these value lists of the best `group_count` partitions instead; see
-  // CodeFilter::value_group.
-  std::optional<uint32_t> value_group;
+  // Unless 0, ranks these groups of the best `group_count` partitions instead; see
+  // CodeFilter::value_group_mask.
+  uint32_t value_group_mask = 0;
 };
 
 // Usage: Start, fill the `candidates` of tasks(), MergeCandidates. Not thread-safe.

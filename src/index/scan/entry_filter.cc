@@ -107,7 +107,9 @@ void EntryFilter::ApplyUpdatedCondition(const Scan& scan, const ColumnFilter& co
   for (const auto [index, update] : updates_) {
     const auto key =
         condition.updates->FindKey(update, /*after_revision=*/0, scan.filter.revision());
-    if (key) is_accepted_[index] = condition.MatchesKey(*key) ? 1 : 0;
+    if (key && (condition.has_matching_updates || is_accepted_[index] != 0)) {
+      is_accepted_[index] = condition.MatchesKey(*key) ? 1 : 0;
+    }
   }
   const uint32_t* is_accepted = is_accepted_.data();
   KeepPositions([&](uint32_t) { return (*is_accepted++ != 0) == kept_outcome; }, positions);

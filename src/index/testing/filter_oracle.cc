@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -185,7 +186,13 @@ void CheckEvaluations(const Table& table, const Codec& codec, const std::string&
   const std::vector<uint32_t> expected_rows = table.FindMatchingRows(message);
   EntryFilter entry_filter;
   entry_filter.FindEntries(codec, filter, list.data(), kRowCount);
-  CHECK(entry_filter.positions() == expected_rows) << message.ShortDebugString();
+  std::vector<uint32_t> found_rows = entry_filter.positions();
+  const std::vector<uint64_t> lookup_ids = filter.ListLookupIds(table.columns);
+  for (const uint64_t row : std::set(lookup_ids.begin(), lookup_ids.end())) {
+    if (filter.MatchesOnlyByLookup(row, table.tuples[row])) found_rows.push_back(row);
+  }
+  std::ranges::sort(found_rows);
+  CHECK(found_rows == expected_rows) << message.ShortDebugString();
   for (uint32_t row = 0; row < kRowCount; ++row) {
     CHECK_EQ(filter.MatchesWrittenRow(row, table.tuples[row], /*row_revision=*/0),
              MeetsFilter(table.rows[row], message));
@@ -199,7 +206,7 @@ void CheckEvaluations(const Table& table, const Codec& codec, const std::string&
   std::vector<float> shares;
   EstimateEligibleShares(codec, filter, std::array{&std::as_const(block)}, lists, shares);
   CHECK(std::isfinite(shares[0]));
-  CHECK(expected_rows.empty() || (shares[0] > 0 && !filter.IsUnsatisfiable()));
+  CHECK(entry_filter.positions().empty() || (shares[0] > 0 && !filter.IsUnsatisfiable()));
 }
 
 }  // namespace
@@ -247,8 +254,8 @@ void CheckRandomFilter(DrawFunction draw) {
       updates[column] = writer.TakeSnapshot();
     }
   }
-  filter.ApplyUpdates(table.columns, updates, /*revision=*/1,
-                      filter.EstimateUpdatedShares(table.columns, updates, kRowCount));
+  filter.PlanForUpdates(table.columns, updates, /*revision=*/1, kRowCount,
+                        {.max_row_count = draw(8)});
   CheckEvaluations(table, codec, list, message, filter);
 }
 

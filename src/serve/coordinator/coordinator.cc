@@ -14,6 +14,7 @@
 #include "serve/coordinator/request_spec.h"
 #include "serve/coordinator/request_validation.h"
 #include "serve/coordinator/rows_by_id.h"
+#include "serve/coordinator/updated_rows.h"
 #include "serve/coordinator/written_rows.h"
 
 namespace flashvec {
@@ -54,6 +55,9 @@ SearchTask Coordinator::Search(Query query) {
   v1::SearchResponse response = std::move(query.response);
   if (query.timing_scan) {
     timing_scans_.AddTask(RunTimingScan(std::move(query)));
+  } else if (query.updated_rows != nullptr && query.updated_rows->lacks_rows &&
+             row_lookups_.GetRunningCount() == 0) {
+    row_lookups_.AddTask(CacheUpdatedRows(searcher_, std::move(query)));
   } else if (query.is_hot && query.lacks_blocks && block_copies_.GetRunningCount() == 0) {
     block_copies_.AddTask(CopyBlocks(std::move(query)));
   }

@@ -39,6 +39,7 @@ class Coordinator {
   size_t running_query_count_ = 0;
   // At most one. A finished Task would keep its Query, and so every version of the pinned view.
   TaskGroup block_copies_;
+  TaskGroup row_lookups_;
   TaskGroup timing_scans_;
 };
 

@@ -13,6 +13,8 @@
 
 namespace flashvec {
 
+struct UpdatedRows;  // serve/coordinator/updated_rows.h
+
 // What the NodeQueue did with a query.
 struct NodeAdmission {
   // A refused query is still validated, counted and possibly forwarded, but does not run here.
@@ -67,6 +69,8 @@ struct Query {
   PinnedVersion pinned;
   // That of `request`, if it has one, for the pinned version.
   std::unique_ptr<const CodeFilter> filter;
+  // Set by LoadUpdatedRows.
+  std::shared_ptr<UpdatedRows> updated_rows;
   // The indices of the request's `group_by`, if it has one, and then of its `return_attributes`.
   std::vector<uint32_t> attribute_columns;
   // Those among the results of its scans so far.

@@ -10,6 +10,7 @@
 
 #include "index/attributes/attribute_values.h"
 #include "index/query/shared_lists.h"
+#include "serve/coordinator/updated_rows.h"
 #include "serve/coordinator/written_rows.h"
 #include "serve/delta/version_delta.h"
 
@@ -112,6 +113,7 @@ Task<absl::Status> QueryExecutor::RunStep() {
 
 Task<absl::Status> QueryExecutor::SearchWrittenRows() {
   ticket_.ReleaseBytes();
+  CO_RETURN_IF_ERROR(co_await LoadUpdatedRows(searcher_, query_));
   std::vector<MemberIndex> members;
   std::vector<Task<absl::Status>> searches;
   for (QueryPlan* plan : plan_.active_plans()) {

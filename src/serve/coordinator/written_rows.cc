@@ -6,6 +6,7 @@
 #include <absl/strings/str_format.h>
 
 #include "index/scan/tuple_vector.h"
+#include "serve/coordinator/updated_rows.h"
 #include "serve/delta/delta_follower.h"
 
 namespace flashvec {
@@ -59,6 +60,9 @@ Task<absl::Status> SearchAllShards(ShardSearcher& searcher, const Query& query,
   };
   search_locally(delta.common_rows);
   for (const auto& [shard, snapshot] : delta.shard_rows) search_locally(snapshot);
+  if (query.updated_rows != nullptr) {
+    searches.push_back(SearchUpdatedRows(searcher, query, request, results));
+  }
   return AwaitAll(std::move(searches));
 }
 
@@ -82,9 +86,12 @@ WriteEffects GetWriteEffects(const Query& query) {
   const auto find_updated_key = [delta](uint32_t column_index, uint64_t id) {
     return FindUpdatedKey(delta->updates, column_index, id, /*after_revision=*/0, delta->revision);
   };
+  // The search of the written rows also finds those that the filter looks up.
+  const uint64_t min_written_count =
+      query.filter != nullptr && query.filter->NeedsLookups() ? 1 : 0;
   return {.hidden_count = delta->hidden_count,
           .is_hidden = [&query](uint64_t id) { return query.hidden_ids.contains(id); },
-          .written_count = delta->written_count,
+          .written_count = std::max(delta->written_count, min_written_count),
           .find_updated_key = find_updated_key};
 }
 

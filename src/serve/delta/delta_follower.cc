@@ -38,7 +38,12 @@ void DeltaFollower::ApplyRecords(std::span<const pb::WriteRecord* const> records
   const bool was_fresh =
       subscription != nullptr && subscription->HasCaughtUp() && subscription->CheckFreshness().ok();
   delta_.Publish(was_fresh ? Clock::now() : TimePoint::min());
-  ReportMemory(delta_.GetSnapshot()->memory_bytes);
+  RefreshMemoryBytes();
+}
+
+void DeltaFollower::RefreshMemoryBytes() {
+  const std::shared_ptr<const DeltaSnapshot> snapshot = delta_.GetSnapshot();
+  ReportMemory(snapshot->memory_bytes + snapshot->row_cache->GetMemoryBytes());
 }
 
 void DeltaFollower::ReportMemory(size_t byte_count) {

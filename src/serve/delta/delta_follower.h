@@ -51,6 +51,9 @@ class DeltaFollower {
   absl::StatusOr<std::shared_ptr<const DeltaSnapshot>> PinSnapshot(uint64_t min_revision,
                                                                    Duration max_wait) const;
 
+  // Counts what queries have added to DeltaSnapshot::row_cache since the last write.
+  void RefreshMemoryBytes();
+
   // Lacks the names of the version.
   v1::VersionWriteStats GetStats() const;
 

@@ -107,7 +107,12 @@ void DeltaLoader::ReleaseMemory() {
     }
   }
   for (const auto& follower : followers) {
-    if (follower != nullptr) follower->delta().ExpireRevisions(Clock::now());
+    if (follower == nullptr) continue;
+    follower->delta().ExpireRevisions(Clock::now());
+    StoredRowCache& row_cache = *follower->delta().GetSnapshot()->row_cache;
+    if (row_cache.GetMemoryBytes() == 0) continue;
+    if (ExceedsShare(follower->GetMemoryBytes())) row_cache.Clear();
+    follower->RefreshMemoryBytes();
   }
 }
 

@@ -25,6 +25,7 @@
 #include "index/attributes/column_updates.h"
 #include "index/delta/row_index.h"
 #include "index/encoding/codec.h"
+#include "serve/delta/stored_row_cache.h"
 #include "util/clock.h"
 #include "writelog/write_record.h"
 
@@ -57,6 +58,8 @@ struct DeltaSnapshot {
   uint64_t written_count = 0;
   // By attribute.
   std::vector<ColumnUpdates> updates;
+  // The same in all snapshots. `memory_bytes` omits it.
+  std::shared_ptr<StoredRowCache> row_cache = std::make_shared<StoredRowCache>();
 
   // All vectors are relative to pb.Codec.center, if that is set.
   RowSnapshot common_rows;

@@ -9,6 +9,13 @@
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+// The RAM of the rows that one filter looks up, and that of a row without its vector.
+constexpr uint64_t kMaxLookupBytes = uint64_t{128} << 20;
+constexpr uint64_t kLookupOverheadBytes = 128;
+
+}  // namespace
 
 uint64_t PinnedVersion::GetRevision() const {
   return delta != nullptr && delta->revision > 0 ? delta->revision : index->min_revision;
@@ -29,9 +36,12 @@ absl::StatusOr<std::unique_ptr<const CodeFilter>> PinnedVersion::CompileFilter(
   const AttributeColumns& columns = data().codec().ToProto().attributes();
   ASSIGN_OR_RETURN(CodeFilter result, CodeFilter::Compile(columns, filter));
   if (delta != nullptr && request == nullptr) {
-    result.ApplyUpdates(
-        columns, delta->updates, delta->revision,
-        result.EstimateUpdatedShares(columns, delta->updates, data().manifest().vector_count()));
+    const pb::VersionManifest& manifest = data().manifest();
+    const uint64_t row_bytes = sizeof(float) * manifest.dimension() + kLookupOverheadBytes;
+    result.PlanForUpdates(
+        columns, delta->updates, delta->revision, manifest.vector_count(),
+        {.max_row_count = manifest.has_id_index() ? kMaxLookupBytes / row_bytes : 0,
+         .reads_store = !manifest.id_index().is_on_drives()});
   } else if (delta != nullptr) {
     if (std::cmp_not_equal(request->updated_shares_size(), result.conditions().size())) {
       return absl::InvalidArgumentError(absl::StrFormat("updated_shares has %d values; expected %d",

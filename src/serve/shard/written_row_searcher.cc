@@ -15,20 +15,6 @@ namespace {
 constexpr Duration kMaxInlineTime = std::chrono::milliseconds(2);
 constexpr Duration kSliceTime = std::chrono::milliseconds(5);
 
-// Has the `attribute_columns` of `request` at its revision.
-std::string CreateTuple(const WrittenRow& row, const pb::ShardRequest& request,
-                        std::span<const ColumnUpdates> updates) {
-  std::string tuple;
-  for (const uint32_t column_index : request.attribute_columns()) {
-    std::string_view keys = row.GetTuple();
-    for (uint32_t i = 0; i < column_index; ++i) ConsumeKey(keys);
-    const auto updated_key =
-        FindUpdatedKey(updates, column_index, row.id, row.revision, request.revision());
-    CHECK_OK(AppendKey(updated_key.value_or(ConsumeKey(keys)), tuple));
-  }
-  return tuple;
-}
-
 }  // namespace
 
 std::optional<std::string_view> FindUpdatedKey(std::span<const ColumnUpdates> updates,
@@ -37,6 +23,20 @@ std::optional<std::string_view> FindUpdatedKey(std::span<const ColumnUpdates> up
   if (column_index >= updates.size() || updates[column_index].IsEmpty()) return std::nullopt;
   const ColumnUpdates& column = updates[column_index];
   return column.FindKey(column.latest_updates().FindValue(id), after_revision, revision);
+}
+
+std::string CreateResultTuple(uint64_t id, std::string_view row_tuple, uint64_t row_revision,
+                              const pb::ShardRequest& request,
+                              std::span<const ColumnUpdates> updates) {
+  std::string tuple;
+  for (const uint32_t column_index : request.attribute_columns()) {
+    std::string_view keys = row_tuple;
+    for (uint32_t i = 0; i < column_index; ++i) ConsumeKey(keys);
+    const auto updated_key =
+        FindUpdatedKey(updates, column_index, id, row_revision, request.revision());
+    CHECK_OK(AppendKey(updated_key.value_or(ConsumeKey(keys)), tuple));
+  }
+  return tuple;
 }
 
 Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSnapshot& rows,
@@ -75,7 +75,8 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
   search->VisitResults([&](float distance, const WrittenRow& row) {
     results.rows.push_back({distance, row.id});
     if (request.attribute_columns().empty()) return;
-    results.tuples[row.id] = CreateTuple(row, request, scope.pinned.delta->updates);
+    results.tuples[row.id] = CreateResultTuple(row.id, row.GetTuple(), row.revision, request,
+                                               scope.pinned.delta->updates);
   });
   co_return absl::OkStatus();
 }

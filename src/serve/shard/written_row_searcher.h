@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "flashvec/internal/peer.pb.h"
@@ -17,6 +18,12 @@ namespace flashvec {
 std::optional<std::string_view> FindUpdatedKey(std::span<const ColumnUpdates> updates,
                                                uint32_t column_index, uint64_t id,
                                                uint64_t after_revision, uint64_t revision);
+
+// Returns the `attribute_columns` of `request` at its revision, for a row that got `row_tuple` at
+// `row_revision`.
+std::string CreateResultTuple(uint64_t id, std::string_view row_tuple, uint64_t row_revision,
+                              const pb::ShardRequest& request,
+                              std::span<const ColumnUpdates> updates);
 
 // Searches the written rows that this node holds, for its own queries and for other nodes'. Not
 // thread-safe.
