@@ -34,6 +34,13 @@ explains the spread of the three alternating runs.
 | The node's CPU, ms | 0.41, 0.49, 0.77 | 0.77, 1.27, 0.64 |
 | Response, bytes | 24,016 | 36,611 |
 
+Large calls, in three alternating runs on the same overloaded machine:
+
+| | Python client | HTTP/1.1 |
+| --- | --- | --- |
+| Upsert of 10,000 rows, or 13.5 MB of JSON, ms | 114, 185, 116 | 443, 319, 376 |
+| Get of 5,000 rows, or 3.7 MB of JSON, ms | 76, 115, 75 | 125, 199, 272 |
+
 ## What failed
 
 - After an early error, the HTTP/2 session reset the stream to stop the upload, as it does for gRPC. curl 7.88 then sometimes
