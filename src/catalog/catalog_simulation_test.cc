@@ -441,5 +441,52 @@ TEST(CatalogSimulationTest, ANodeWithAnUnwritableDiskMissesNoAcknowledgedChange)
   }
 }
 
+// Returns the first violation of any seed. `enable_faults` adds to each of the other fault mixes.
+absl::Status SimulateFaults(void (CatalogSimulation::*enable_faults)(), PlantedBug bug) {
+  for (uint64_t seed = 0; seed < GetSeedCount() / 2; ++seed) {
+    CatalogSimulation simulation(GetCloneTolerantNodeCount(seed), seed, bug);
+    if (seed % 3 == 1) simulation.EnableMembershipFaults();
+    if (seed % 3 == 2) simulation.EnableCloneFaults();
+    (simulation.*enable_faults)();
+    simulation.RunWithRandomFaults(kFaultDuration);
+    RETURN_IF_ERROR(AddContext(simulation.violation(), "seed " + std::to_string(seed)));
+  }
+  return absl::OkStatus();
+}
+
+TEST(CatalogSimulationTest, NoNodeMissesAChangeWhileDisksBecomeUnwritable) {
+  EXPECT_OK(SimulateFaults(&CatalogSimulation::EnableDiskFaults, PlantedBug::kNone));
+}
+
+TEST(CatalogSimulationTest, NoNodeWithADelegatedLeaseMissesAChange) {
+  constexpr auto kEnableFaults = &CatalogSimulation::EnableRelayFaults;
+  EXPECT_OK(SimulateFaults(kEnableFaults, PlantedBug::kNone));
+  for (const PlantedBug bug : {PlantedBug::kDelegateEveryGrant, PlantedBug::kDelegateAWholeLease}) {
+    EXPECT_THAT(SimulateFaults(kEnableFaults, bug),
+                IsError(absl::StatusCode::kInternal, "serves without an acknowledged change"));
+  }
+}
+
+TEST(CatalogSimulationTest, WithoutALeaderTheTrafficIsLinearInTheNodesAlsoIfDelegatesFail) {
+  for (const int node_count : {10, 30}) {
+    SCOPED_TRACE(testing::Message() << node_count << " nodes");
+    CatalogSimulation simulation(node_count, 0);
+    for (const char* name : {"c0", "c1", CatalogSimulation::kEtcd}) simulation.Isolate(name);
+    const uint64_t initial_count = simulation.packet_count();
+    const uint64_t initial_bytes = simulation.packet_bytes();
+    constexpr int kSeconds = 40;
+    for (int step = 0; step < 10 * kSeconds; ++step) {
+      if (step == 200) simulation.Crash("n0");
+      simulation.Run(std::chrono::milliseconds(100));
+      ASSERT_THAT(simulation.ListServingNodes(), SizeIs(node_count - (step >= 200)));
+    }
+    const uint64_t packet_count = simulation.packet_count() - initial_count;
+    // Two requests a second to each of two delegates and to a failed one, and their responses.
+    EXPECT_LT(packet_count, 15 * node_count * kSeconds);
+    EXPECT_LT((simulation.packet_bytes() - initial_bytes) / packet_count, 200);
+    RecordProperty("packets_of_" + std::to_string(node_count), packet_count);
+  }
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -16,10 +16,6 @@ namespace {
 
 using google::protobuf::util::MessageDifferencer;
 
-constexpr Duration kLeaderSyncInterval = kSyncInterval / 2;
-// Keeps the connections between nodes open.
-constexpr Duration kIdleSyncInterval = std::chrono::seconds(15);
-
 bool IsEmpty(const CatalogRecords& records) {
   return records.cluster->term() == 0 && records.indexes.empty();
 }
@@ -27,13 +23,6 @@ bool IsEmpty(const CatalogRecords& records) {
 std::string DescribeCluster(uint64_t cluster_id) {
   return cluster_id == 0 ? "a cluster of an earlier release"
                          : "cluster " + FormatClusterId(cluster_id);
-}
-
-void RecordVote(uint64_t incarnation, LeaseTime vote_time, LeaseTime now,
-                std::map<uint64_t, LeaseTime>& vote_times) {
-  std::erase_if(vote_times, [&](const auto& vote) { return vote.second + kLeaseDuration < now; });
-  LeaseTime& latest_time = vote_times.try_emplace(incarnation, vote_time).first->second;
-  latest_time = std::max(latest_time, vote_time);
 }
 
 }  // namespace
@@ -54,7 +43,7 @@ CatalogReplica::CatalogReplica(std::string node_id, uint64_t incarnation,
 
 void CatalogReplica::UpdateVersion() {
   version_ = SharedVersion::Create(GetCatalogVersion(records_));
-  decoder_.AddVersion(version_);
+  history_.AddVersion(version_);
 }
 
 const PeerReport& CatalogReplica::GetPeerReport(const std::string& node_id) const {
@@ -193,9 +182,11 @@ void CatalogReplica::Merge(const CatalogRecords& records, uint64_t cluster_id) {
 }
 
 absl::Status CatalogReplica::MergeEtcdRecords(const CatalogRecords& records) {
-  RETURN_IF_ERROR(
-      CheckSameCluster("etcd.endpoints", GetClusterId(records), GetCatalogVersion(records)));
-  Merge(records, GetClusterId(records));
+  const uint64_t cluster_id = GetClusterId(records);
+  if (cluster_id != cluster_id_) {
+    RETURN_IF_ERROR(CheckSameCluster("etcd.endpoints", cluster_id, GetCatalogVersion(records)));
+  }
+  Merge(records, cluster_id);
   has_read_etcd_ = true;
   etcd_term_ = std::max(etcd_term_, records.cluster->term());
   return absl::OkStatus();
@@ -231,8 +222,9 @@ absl::Status CatalogReplica::MergeStoredCatalog(const StoredCatalog& catalog) {
   return absl::OkStatus();
 }
 
-pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation,
-                                              uint64_t receiver_digest, LeaseTime now) const {
+pb::SyncMessage CatalogReplica::CreateMessage(const std::string& receiver_id,
+                                              uint64_t receiver_incarnation,
+                                              const SharedVersion& base, LeaseTime now) const {
   pb::SyncMessage message;
   message.set_node_id(node_id_);
   message.set_cluster_id(cluster_id_);
@@ -248,21 +240,28 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation,
   message.set_grants_lease(
       is_established() &&
       (!is_leader() || (HasOwnTerm() && now < confirmation_time_ + kLeaderGrantPeriod)));
-  message.set_known_digest(
-      EncodeVersion(version_, receiver_digest, *message.mutable_known_versions()));
-  message.set_applied_digest(
-      EncodeVersion(applied_version_, receiver_digest, *message.mutable_applied_versions()));
-  EncodeVersion(SharedVersion::Create(unsaved_version_), /*receiver_digest=*/0,
-                *message.mutable_unsaved_versions());
-  const NodeIdSet silent_members = ListMembersExcept(*records_.cluster, [&](const std::string& id) {
-    return id == node_id_ || !IsSilent(id, now);
-  });
+  message.set_base_digest(base.digest);
+  message.set_known_digest(EncodeVersion(version_, base, *message.mutable_known_versions()));
+  if (receiver_id == kLeaderId) {
+    message.set_applied_digest(
+        EncodeVersion(applied_version_, base, *message.mutable_applied_versions()));
+    message.set_unsaved_digest(
+        EncodeVersion(unsaved_version_, base, *message.mutable_unsaved_versions()));
+  }
+  if (!is_leader()) return message;
+
+  const NodeIdSet silent_members = ListMembersExcept(
+      *records_.cluster, [&](const std::string& id) { return !IsSilent(id, now); });
   message.mutable_silent_members()->Assign(silent_members.begin(), silent_members.end());
-  if (!is_leader() || !HasOwnTerm()) return message;
+  const auto has_saved_term = [this](const PeerReport& peer) {
+    return FindRecordVersion(*peer.applied_version, kClusterRecordName).term == etcd_term_;
+  };
+  const PeerReport& receiver = GetPeerReport(receiver_id);
+  if (!HasOwnTerm() || (receiver.incarnation == receiver_incarnation && has_saved_term(receiver))) {
+    return message;
+  }
   for (const auto& [id, peer] : peers_) {
-    if (FindRecordVersion(*peer.applied_version, kClusterRecordName).term == etcd_term_) {
-      message.add_term_incarnations(peer.incarnation);
-    }
+    if (has_saved_term(peer)) message.add_term_incarnations(peer.incarnation);
   }
   return message;
 }
@@ -270,15 +269,20 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation,
 pb::SyncMessage CatalogReplica::CreateRequest(const std::string& node_id, uint64_t incarnation,
                                               LeaseTime now) {
   PeerReport& peer = peers_[node_id];
-  if (peer.incarnation != incarnation) {
-    return CreateMessage(incarnation, /*receiver_digest=*/0, now);
-  }
-  pb::SyncMessage request = CreateMessage(incarnation, std::exchange(peer.known_digest, 0), now);
-  request.set_echoed_time_ns(peer.send_time_ns);
+  peer.unanswered_time = std::min(peer.unanswered_time, now);
+  peer.requested_version = version_;
+  if (peer.incarnation != incarnation) return CreateMessage(node_id, incarnation, {}, now);
+  SharedVersion base = std::exchange(peer.base_version, {});
+  // A peer that has not reported lately has probably followed the same changes.
+  if (base.digest != 0 && now - peer.receive_time > kLeaseDuration) base = version_;
+  pb::SyncMessage request = CreateMessage(node_id, incarnation, base, now);
+  AddEcho(node_id, peer.send_time_ns, now, request);
   // Nodes only pull, or each would send every change to all others. Pushing once per report keeps
   // records that exceed the size limit of a request from failing every later request.
   if (is_leader() && HasOwnTerm() && peer.known_version) {
-    *request.mutable_records() = EncodeRecords(records_, **peer.known_version);
+    if (peer.known_version->digest != version_.digest) {
+      *request.mutable_records() = EncodeRecords(records_, **peer.known_version);
+    }
     peer.known_version.reset();
   }
   return request;
@@ -286,13 +290,29 @@ pb::SyncMessage CatalogReplica::CreateRequest(const std::string& node_id, uint64
 
 pb::SyncMessage CatalogReplica::CreateResponse(const pb::SyncMessage& request,
                                                LeaseTime now) const {
-  pb::SyncMessage response = CreateMessage(request.incarnation(), request.known_digest(), now);
-  response.set_echoed_time_ns(request.send_time_ns());
-  if (request.known_digest() == version_.digest) return response;
-  const auto known_version =
-      decoder_.DecodeVersion(request.known_versions(), request.known_digest());
-  *response.mutable_records() = EncodeRecords(records_, *known_version.value_or(SharedVersion()));
+  const SharedVersion known_version =
+      history_
+          .DecodeVersion(request.known_versions(), request.known_digest(), FindBaseVersion(request))
+          .value_or(SharedVersion());
+  pb::SyncMessage response =
+      CreateMessage(request.node_id(), request.incarnation(),
+                    request.known_digest() == 0 ? SharedVersion() : known_version, now);
+  AddEcho(request.node_id(), request.send_time_ns(), now, response);
+  if (request.node_id() == kLeaderId && now >= delegation_end_time_) {
+    for (const std::string& id : request.silent_members()) {
+      if (id != node_id_ && IsSilent(id, now)) response.add_silent_members(id);
+    }
+  }
+  if (known_version.digest != version_.digest) {
+    *response.mutable_records() = EncodeRecords(records_, *known_version);
+  }
   return response;
+}
+
+SharedVersion CatalogReplica::FindBaseVersion(const pb::SyncMessage& message) const {
+  const SharedVersion& requested_version = GetPeerReport(message.node_id()).requested_version;
+  if (requested_version.digest == message.base_digest()) return requested_version;
+  return history_.FindVersion(message.base_digest()).value_or(SharedVersion());
 }
 
 // A node accepts a term only if its etcd or one of its peers has it. A controller of any other term
@@ -315,11 +335,15 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
     return absl::FailedPreconditionError("receiver_incarnation is that of another process");
   }
   const CatalogRecords records = DecodeRecords(message.records());
-  auto known_version = decoder_.DecodeVersion(message.known_versions(), message.known_digest());
+  const SharedVersion base = FindBaseVersion(message);
+  auto known_version =
+      history_.DecodeVersion(message.known_versions(), message.known_digest(), base);
   auto applied_version =
-      decoder_.DecodeVersion(message.applied_versions(), message.applied_digest());
-  if (!known_version || !applied_version) {
-    return absl::FailedPreconditionError("known_digest or applied_digest is of an unknown version");
+      history_.DecodeVersion(message.applied_versions(), message.applied_digest(), base);
+  auto unsaved_version =
+      history_.DecodeVersion(message.unsaved_versions(), message.unsaved_digest(), base);
+  if (!known_version || !applied_version || !unsaved_version) {
+    return absl::FailedPreconditionError("base_digest is that of an unknown version");
   }
   RETURN_IF_ERROR(CheckSender(message, **known_version, now));
   if (message.node_id() == kLeaderId && !HasTrustedTerm(message)) return absl::OkStatus();
@@ -328,14 +352,18 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   if (std::exchange(peer.incarnation, message.incarnation()) != message.incarnation()) {
     peer.known_version.reset();
     peer.applied_version = {};
-    peer.unsaved_version.clear();
+    peer.unsaved_version = {};
   }
   UpdateUnregisteredPeer(message);
-  peer.known_digest = message.known_digest();
+  peer.base_version = message.known_digest() == 0 ? SharedVersion() : *known_version;
+  peer.has_newer_records = !CoversVersion(*version_, **known_version);
   peer.role = message.role();
   peer.member_incarnation = message.member_incarnation();
   peer.send_time_ns = message.send_time_ns();
   peer.receive_time = now;
+  peer.unanswered_time = LeaseTime::max();
+  peer.may_delegate = !is_leader() && message.node_id() != kLeaderId && !HasRecentLeaderGrant(now);
+  if (peer.may_delegate) delegation_end_time_ = now + kFencingDelay;
   peer.is_unfenced = message.is_unfenced();
   if (peer.is_unfenced) unfenced_receive_times_[{message.node_id(), message.incarnation()}] = now;
   std::erase_if(unfenced_receive_times_,
@@ -345,48 +373,18 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   peer.echoed_time = LeaseTime(Duration(message.echoed_time_ns()));
   peer.known_version = std::move(known_version);
   peer.applied_version = *std::move(applied_version);
-  peer.unsaved_version = DecodeEntries(message.unsaved_versions());
+  peer.unsaved_version = *std::move(unsaved_version);
   peer.silent_members = {message.silent_members().begin(), message.silent_members().end()};
   peer.has_granted_to_unnamed_process = message.has_granted_to_unnamed_process();
-  if (!CoversVersion(*version_, **peer.known_version)) return absl::OkStatus();
+  if (peer.has_newer_records) return absl::OkStatus();
 
   peer.was_read = true;
   if (!IsPeerUnfenced(message.node_id(), *records_.cluster)) {
     peer.fenced_read_incarnation = GetMemberIncarnation(*records_.cluster, message.node_id());
   }
   peer.has_disk_copy = message.has_disk_copy();
-  if (!message.grants_lease()) return absl::OkStatus();
-  peer.grant_time = std::max(peer.grant_time, peer.echoed_time);
-  if (message.role() != pb::SyncMessage::ROLE_VOTING) return absl::OkStatus();
-  for (const uint64_t incarnation : {message.incarnation(), message.member_incarnation()}) {
-    RecordVote(incarnation, peer.echoed_time, now, peer.vote_times);
-    if (incarnation == message.incarnation() || !message.is_unfenced()) {
-      RecordVote(incarnation, peer.echoed_time, now, peer.exclusive_vote_times);
-    }
-  }
+  if (message.grants_lease()) RecordGrant(message, now, peer);
   return absl::OkStatus();
-}
-
-Duration CatalogReplica::GetSyncInterval(const std::string& node_id, LeaseTime now) const {
-  if (is_leader()) {
-    const bool has_applied = CoversVersion(*GetPeerReport(node_id).applied_version, *version_);
-    return has_applied ? kLeaderSyncInterval : Duration::zero();
-  }
-  if (ComputeLeaseExpiry() < now + kLeaseDuration / 2) return Duration::zero();
-  return HasRecentLeaderGrant(now) ? kIdleSyncInterval : kSyncInterval;
-}
-
-// The next leader learns of an unfenced process's lease only from a peer or from `nonvoter_leases`.
-LeaseTime CatalogReplica::GetLeaderGrantTime() const {
-  const bool accepts_grant = !IsUnfenced() || records_.cluster->nonvoter_leases() ==
-                                                  pb::ClusterRecord::NONVOTER_LEASES_GRANTED;
-  return accepts_grant ? GetPeerReport(kLeaderId).grant_time : LeaseTime::min();
-}
-
-// A request echoes the time of the previous response, so a punctual grant is up to two intervals
-// old.
-bool CatalogReplica::HasRecentLeaderGrant(LeaseTime now) const {
-  return now < GetLeaderGrantTime() + 3 * kLeaderSyncInterval;
 }
 
 void CatalogReplica::UpdateSuccession() {
@@ -467,42 +465,6 @@ bool CatalogReplica::HasGrantedToUnnamedProcess(LeaseTime now) const {
     return now - entry.second < kFencingDelay &&
            incarnation != GetMemberIncarnation(*records_.cluster, node_id);
   });
-}
-
-LeaseTime CatalogReplica::ComputeLeaseExpiry() const {
-  const pb::ClusterRecord& cluster = *records_.cluster;
-  const bool is_voting = GetRole() == pb::SyncMessage::ROLE_VOTING;
-  const bool may_hold_lease =
-      (is_voting && IsFullMember(cluster, node_id_)) ||
-      (cluster.nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_GRANTED &&
-       !cluster.members().empty() && !(succession_ && succession_->is_replaced()));
-  if (!is_established() || !may_hold_lease) return LeaseTime::min();
-  const bool is_unfenced = IsUnfenced();
-  const auto has_quorum_since = [&](LeaseTime time) {
-    const auto contains_vote = [&](const auto& vote_times, const std::string& id) {
-      const auto vote = vote_times.find(GetMemberIncarnation(cluster, id));
-      return vote != vote_times.end() && vote->second >= time;
-    };
-    const auto has_voted = [&](const std::string& id) {
-      return id == node_id_ ? is_voting : contains_vote(GetPeerReport(id).vote_times, id);
-    };
-    const auto is_vote_unfenced = [&](const std::string& id) {
-      if (id == node_id_) return is_unfenced;
-      return IsMemberUnfenced(cluster, id) ||
-             !contains_vote(GetPeerReport(id).exclusive_vote_times, id);
-    };
-    return HasQuorum(cluster, Quorum::kRead, has_voted, is_vote_unfenced);
-  };
-  // With one or two members, every write quorum includes this node.
-  if (has_quorum_since(LeaseTime::max())) return LeaseTime::max();
-  std::vector<LeaseTime> grant_times = {GetLeaderGrantTime()};
-  for (const auto& [id, peer] : peers_) {
-    if (peer.grant_time > grant_times.front()) grant_times.push_back(peer.grant_time);
-  }
-  std::ranges::sort(grant_times);
-  const auto first_without_quorum =
-      std::partition_point(grant_times.begin() + 1, grant_times.end(), has_quorum_since);
-  return *std::prev(first_without_quorum) + kLeaseDuration;
 }
 
 bool CatalogReplica::IsNewCluster() const {

@@ -19,8 +19,8 @@
 #include "catalog/replication/catalog_version.h"
 #include "catalog/replication/lease_clock.h"
 #include "catalog/replication/membership.h"
+#include "catalog/replication/peer_report.h"
 #include "catalog/replication/process_succession.h"
-#include "catalog/replication/version_codec.h"
 
 namespace flashvec {
 
@@ -33,36 +33,18 @@ inline constexpr Duration kEstablishmentGracePeriod = std::chrono::seconds(3);
 // By node id.
 using NodeRecordMap = std::map<std::string, std::shared_ptr<const pb::NodeRecord>>;
 
-// What another participant has reported.
-struct PeerReport {
-  uint64_t incarnation = 0;
-  int64_t send_time_ns = 0;
-  // The times are on this replica's clock, and are the minimum if the event has not happened.
-  LeaseTime receive_time = LeaseTime::min();
-  // The peer created the report after this time.
-  LeaseTime echoed_time = LeaseTime::min();
-  // This replica has every record that the peer, which was established, had at this time.
-  LeaseTime grant_time = LeaseTime::min();
-  // The same for the recent grants of voting processes, by each incarnation for which they count.
-  std::map<uint64_t, LeaseTime> vote_times;
-  // The subset that came from that incarnation itself, or from a successor in the same boot.
-  std::map<uint64_t, LeaseTime> exclusive_vote_times;
-  pb::SyncMessage::Role role = pb::SyncMessage::ROLE_REGISTERING;
-  uint64_t member_incarnation = 0;
-  bool is_unfenced = false;
-  // Since this replica started, it has had every record of the peer.
-  bool was_read = false;
-  // The process that the cluster record named when a fenced process was last read.
-  std::optional<uint64_t> fenced_read_incarnation;
-  bool has_disk_copy = false;
-  // Empty once a request has carried the records that the peer lacked.
-  std::optional<SharedVersion> known_version;
-  // SyncMessage.known_digest; 0 once a request has relied on it, in case the peer refuses that.
-  uint64_t known_digest = 0;
-  SharedVersion applied_version;
-  CatalogVersion unsaved_version;
-  NodeIdSet silent_members;
-  bool has_granted_to_unnamed_process = false;
+// The times between two requests to each peer; zero for as soon as possible.
+struct SyncSchedule {
+  bool operator==(const SyncSchedule&) const = default;
+
+  Duration GetInterval(const std::string& node_id) const {
+    const auto entry = intervals.find(node_id);
+    return entry == intervals.end() ? default_interval : entry->second;
+  }
+
+  Duration default_interval{0};
+  // By node id, for the other peers.
+  std::map<std::string, Duration> intervals;
 };
 
 // Not thread-safe.
@@ -82,6 +64,7 @@ class CatalogReplica {
   // The newest version of each record that any source has shown.
   const CatalogRecords& records() const { return records_; }
   const CatalogVersion& version() const { return *version_; }
+  const SharedVersion& shared_version() const { return version_; }
   // Increases whenever `records` changes.
   uint64_t generation() const { return generation_; }
   const PeerReport& GetPeerReport(const std::string& node_id) const;
@@ -124,9 +107,12 @@ class CatalogReplica {
   pb::SyncMessage CreateRequest(const std::string& node_id, uint64_t incarnation, LeaseTime now);
   pb::SyncMessage CreateResponse(const pb::SyncMessage& request, LeaseTime now) const;
   // Takes a request or a response. Returns FAILED_PRECONDITION if it is for another process, is
-  // from another cluster, or has only the digest of a version that this replica has forgotten.
+  // from another cluster, or has a base version that this replica has forgotten.
   absl::Status ReceiveMessage(const pb::SyncMessage& message, LeaseTime now);
-  // The time between two requests to `node_id`; zero if the next is needed as soon as possible.
+  // Without a leader, all nodes call the same few delegates, which thereby get the grants of a
+  // quorum and pass their leases on.
+  SyncSchedule PlanSyncs(LeaseTime now) const;
+  // The same as PlanSyncs(now).GetInterval(node_id).
   Duration GetSyncInterval(const std::string& node_id, LeaseTime now) const;
   // Whether the leader's grants arrive on time, so that a node needs none from its peers.
   bool HasRecentLeaderGrant(LeaseTime now) const;
@@ -155,10 +141,16 @@ class CatalogReplica {
   // For nodes: `version` is on the disk, and no query starts without it.
   void MarkApplied(CatalogVersion version) {
     applied_version_ = SharedVersion::Create(std::move(version));
-    unsaved_version_.clear();
+    unsaved_version_ = {};
   }
   // For nodes: no query starts without `version`, but it could not be written to the disk.
-  void MarkUnsaved(CatalogVersion version) { unsaved_version_ = std::move(version); }
+  void MarkUnsaved(CatalogVersion version) {
+    unsaved_version_ = SharedVersion::Create(std::move(version));
+  }
+  // For nodes: whether one of those two has covered `version`.
+  bool HasInstalled(const CatalogVersion& version) const {
+    return CoversVersion(*applied_version_, version) || CoversVersion(*unsaved_version_, version);
+  }
 
   // For leaders: etcd has confirmed the term, in answer to a request sent at `request_time`.
   void ConfirmLeadership(LeaseTime request_time) { confirmation_time_ = request_time; }
@@ -191,8 +183,17 @@ class CatalogReplica {
   absl::Status CheckSender(const pb::SyncMessage& message, const CatalogVersion& version,
                            LeaseTime now) const;
   bool HasTrustedTerm(const pb::SyncMessage& leader_message) const;
-  pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, uint64_t receiver_digest,
-                                LeaseTime now) const;
+  pb::SyncMessage CreateMessage(const std::string& receiver_id, uint64_t receiver_incarnation,
+                                const SharedVersion& base, LeaseTime now) const;
+  // Makes `message` a grant for the time `echoed_time_ns` of a message from `receiver_id`.
+  void AddEcho(const std::string& receiver_id, int64_t echoed_time_ns, LeaseTime now,
+               pb::SyncMessage& message) const;
+  // Returns an empty version if the base of `message` is unknown.
+  SharedVersion FindBaseVersion(const pb::SyncMessage& message) const;
+  void RecordGrant(const pb::SyncMessage& message, LeaseTime now, PeerReport& peer);
+  bool MayHoldLease() const;
+  // The expiry of a lease that rests on the `votes` of a read quorum.
+  LeaseTime ComputeQuorumExpiry(VoteTimes PeerReport::* votes) const;
   // Returns an empty string if nothing prevents the establishment.
   std::string DescribeMissingSource(LeaseTime now) const;
 
@@ -206,12 +207,16 @@ class CatalogReplica {
   bool has_lacked_vote_ = false;
   CatalogRecords records_;
   SharedVersion version_;
-  VersionDecoder decoder_;
+  VersionHistory history_;
   uint64_t cluster_id_;
   uint64_t generation_ = 0;
   SharedVersion applied_version_;
-  CatalogVersion unsaved_version_;
+  SharedVersion unsaved_version_;
   std::map<std::string, PeerReport> peers_;
+  // The end of the latest lease that a peer has delegated to this replica.
+  LeaseTime delegated_expiry_ = LeaseTime::min();
+  // Until then, any member may hold a lease that rests on a delegable grant of this replica.
+  LeaseTime delegation_end_time_ = LeaseTime::min();
   // By node id and incarnation: when each process last reported that it is unfenced.
   std::map<std::pair<std::string, uint64_t>, LeaseTime> unfenced_receive_times_;
   std::set<uint64_t> registered_incarnations_;

@@ -19,6 +19,8 @@ namespace flashvec {
 namespace {
 
 constexpr Duration kMinSyncDelay = std::chrono::milliseconds(1);
+// A response that waits for the installation saves the leader a series of polls.
+constexpr Duration kInstallationTimeout = std::chrono::milliseconds(100);
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 
 // A cluster that has no id yet recognizes its store by any of its manifests.
@@ -40,7 +42,18 @@ CatalogSync::CatalogSync(CatalogReplica replica, const Security& security, Obser
     : security_(security),
       on_update_(std::move(on_update)),
       replica_(std::move(replica)),
-      tick_thread_(kTickInterval, [this] { Update([](CatalogReplica&, LeaseTime) {}); }) {}
+      tick_thread_(kTickInterval, [this] { RunTick(); }) {}
+
+void CatalogSync::RunTick() {
+  Update([this](CatalogReplica& replica, LeaseTime now) {
+    if (replica.is_leader()) return;
+    SyncSchedule schedule = replica.PlanSyncs(now);
+    if (schedule == schedule_) return;
+    schedule_ = std::move(schedule);
+    ++schedule_change_count_;
+    sync_requested_.NotifyAll();
+  });
+}
 
 void CatalogSync::SetPeers(const Catalog& catalog) {
   std::map<std::string, const pb::NodeRecord*> peers;
@@ -93,7 +106,8 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
     context.set_wait_for_ready(true);
     const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
     pb::SyncMessage response;
-    if (stub.Sync(&context, request, &response).ok()) {
+    const grpc::Status status = stub.Sync(&context, request, &response);
+    if (status.ok()) {
       Update([&](CatalogReplica& replica, LeaseTime now) {
         replica.ReceiveMessage(response, now).IgnoreError();
       });
@@ -102,24 +116,46 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
     } else {
       incarnation = link.incarnation;
     }
+    // The next request needs no base version.
+    if (status.error_code() == grpc::FAILED_PRECONDITION && request.base_digest() != 0) continue;
+    backoff = WaitForNextSync(node_id, request_count, backoff, stop_token)
+                  ? std::min(2 * backoff, kSyncInterval / 4)
+                  : kMinSyncDelay;
+  }
+}
 
-    lock.lock();
+bool CatalogSync::WaitForNextSync(const std::string& node_id, uint64_t request_count,
+                                  Duration backoff, const std::stop_token& stop_token) {
+  const TimePoint start_time = Clock::now();
+  std::unique_lock lock(mutex_);
+  while (sync_request_count_ == request_count) {
     const Duration interval = replica_.GetSyncInterval(node_id, GetLeaseTime());
     const bool is_urgent = interval == Duration::zero();
-    const bool was_requested =
-        sync_requested_.WaitUntil(lock, stop_token, Clock::now() + (is_urgent ? backoff : interval),
-                                  [&] { return sync_request_count_ != request_count; });
-    backoff =
-        is_urgent && !was_requested ? std::min(2 * backoff, kSyncInterval / 4) : kMinSyncDelay;
+    const auto has_changed = [&, change_count = schedule_change_count_] {
+      return sync_request_count_ != request_count || schedule_change_count_ != change_count;
+    };
+    if (!sync_requested_.WaitUntil(lock, stop_token, start_time + (is_urgent ? backoff : interval),
+                                   has_changed)) {
+      return is_urgent;
+    }
   }
+  return false;
 }
 
 absl::StatusOr<pb::SyncMessage> CatalogSync::AnswerRequest(const pb::SyncMessage& request) {
   absl::Status status;
+  SharedVersion awaited_version;
   Update([&](CatalogReplica& replica, LeaseTime now) {
     status = replica.ReceiveMessage(request, now);
+    if (request.node_id() == kLeaderId && replica.is_established()) {
+      awaited_version = replica.shared_version();
+    }
   });
   RETURN_IF_ERROR(status);
+  const auto has_installed = [&](const CatalogReplica& replica, LeaseTime) {
+    return replica.HasInstalled(*awaited_version);
+  };
+  WaitUntil(has_installed, kInstallationTimeout, {});
   return Read([&](const CatalogReplica& replica, LeaseTime now) {
     return replica.CreateResponse(request, now);
   });
@@ -140,11 +176,8 @@ void CatalogSync::Update(absl::FunctionRef<void(CatalogReplica&, LeaseTime)> upd
   if (on_update_) on_update_(replica_);
   replica_updated_.NotifyAll();
   const bool has_records_to_push = replica_.is_leader() && replica_.generation() != generation;
-  const bool has_leader_grant = replica_.HasRecentLeaderGrant(now);
-  const bool has_lost_leader =
-      std::exchange(had_recent_leader_grant_, has_leader_grant) && !has_leader_grant;
   lock.unlock();
-  if (has_records_to_push || has_lost_leader) RequestSync();
+  if (has_records_to_push) RequestSync();
 }
 
 bool CatalogSync::WaitUntil(absl::FunctionRef<bool(const CatalogReplica&, LeaseTime)> condition,

@@ -36,6 +36,7 @@ class CatalogSync {
   // at the address of the process that the cluster record names.
   void SetPeers(const Catalog& catalog);
 
+  // Delays a response to the leader briefly, until the node has installed its records.
   absl::StatusOr<pb::SyncMessage> AnswerRequest(const pb::SyncMessage& request);
 
   // Sends a request to every peer now.
@@ -76,6 +77,10 @@ class CatalogSync {
   std::vector<std::shared_ptr<grpc::Channel>> ListLiveChannels();
   void ConnectLink(const pb::NodeRecord& node, Link& link);
   void RunLink(const std::string& node_id, const Link& link, const std::stop_token& stop_token);
+  // Waits until the next request to `node_id` is due. Returns whether it waited for `backoff`.
+  bool WaitForNextSync(const std::string& node_id, uint64_t request_count, Duration backoff,
+                       const std::stop_token& stop_token);
+  void RunTick();
 
   const Security& security_;
   const Observer on_update_;
@@ -83,7 +88,9 @@ class CatalogSync {
   mutable std::mutex mutex_;
   CatalogReplica replica_;
   SteadyConditionVariable replica_updated_;
-  bool had_recent_leader_grant_ = false;
+  // Of a node, as of the last tick, and how often it has changed.
+  SyncSchedule schedule_;
+  uint64_t schedule_change_count_ = 0;
   uint64_t sync_request_count_ = 0;
   SteadyConditionVariable sync_requested_;
 

@@ -11,7 +11,9 @@ namespace {
 
 template <typename Record>
 bool MergeEntry(const CatalogEntry<Record>& update, CatalogEntry<Record>& entry) {
-  if (GetRecordVersion(*update) <= GetRecordVersion(*entry)) return false;
+  if (update.record == entry.record || GetRecordVersion(*update) <= GetRecordVersion(*entry)) {
+    return false;
+  }
   entry = update;
   return true;
 }
@@ -20,7 +22,9 @@ bool MergeEntry(const CatalogEntry<Record>& update, CatalogEntry<Record>& entry)
 
 CatalogVersion GetCatalogVersion(const CatalogRecords& records) {
   CatalogVersion version = {{kClusterRecordName, GetRecordVersion(*records.cluster)}};
-  for (const auto& [name, index] : records.indexes) version[name] = GetRecordVersion(*index);
+  for (const auto& [name, index] : records.indexes) {
+    version.emplace_hint(version.end(), name, GetRecordVersion(*index));
+  }
   return version;
 }
 
@@ -30,26 +34,35 @@ RecordVersion FindRecordVersion(const CatalogVersion& version, const std::string
 }
 
 bool CoversVersion(const CatalogVersion& version, const CatalogVersion& other) {
-  return &version == &other || std::ranges::all_of(other, [&](const auto& entry) {
-    return FindRecordVersion(version, entry.first) >= entry.second;
+  if (&version == &other) return true;
+  auto entry = version.begin();
+  return std::ranges::all_of(other, [&](const auto& other_entry) {
+    // The names are usually the same.
+    if (entry == version.end() || entry->first != other_entry.first) {
+      entry = version.find(other_entry.first);
+    }
+    return (entry == version.end() ? RecordVersion() : entry++->second) >= other_entry.second;
   });
 }
 
 uint64_t GetClusterId(const CatalogRecords& records) {
   uint64_t cluster_id = records.cluster->cluster_id();
   for (const auto& [name, index] : records.indexes) {
-    if (cluster_id == 0) cluster_id = index->cluster_id();
+    if (cluster_id != 0) break;
+    cluster_id = index->cluster_id();
   }
   return cluster_id;
 }
 
 bool MergeRecords(const CatalogRecords& update, CatalogRecords& records) {
   bool has_changed = MergeEntry(update.cluster, records.cluster);
+  const size_t index_count = records.indexes.size();
+  auto entry = records.indexes.begin();
   for (const auto& [name, index] : update.indexes) {
-    const auto [entry, is_new] = records.indexes.try_emplace(name, index);
-    has_changed |= is_new || MergeEntry(index, entry->second);
+    entry = records.indexes.try_emplace(entry, name, index);
+    has_changed |= MergeEntry(index, entry++->second);
   }
-  return has_changed;
+  return has_changed || records.indexes.size() != index_count;
 }
 
 pb::CatalogRecords EncodeRecords(const CatalogRecords& records,

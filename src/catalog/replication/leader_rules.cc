@@ -221,10 +221,17 @@ std::optional<pb::ClusterRecord> FinishClusterChange(const pb::ClusterRecord& cl
   return result;
 }
 
+bool Acknowledgement::IsCoveredBy(const SharedVersion& version) const {
+  const auto [entry, is_new] = covering_versions_.try_emplace(version.digest);
+  if (is_new) {
+    entry->second = FindRecordVersion(*version, kClusterRecordName).term == term_ &&
+                    CoversVersion(*version, version_);
+  }
+  return entry->second;
+}
+
 bool Acknowledgement::HasApplied(const CatalogReplica& leader, const std::string& node_id) const {
-  const PeerReport& report = leader.GetPeerReport(node_id);
-  return leader.IsVoter(node_id) && IsInTerm(report, term_) &&
-         CoversVersion(*report.applied_version, version_);
+  return IsCoveredBy(leader.GetPeerReport(node_id).applied_version) && leader.IsVoter(node_id);
 }
 
 NodeIdSet Acknowledgement::ListLaggingMembers(const CatalogReplica& leader) const {
@@ -259,8 +266,7 @@ bool Acknowledgement::CheckCompletion(const CatalogReplica& leader, LeaseTime no
     const PeerReport& report = leader.GetPeerReport(id);
     return report.incarnation == GetMemberIncarnation(cluster, id) &&
            report.echoed_time > *quorum_time_ && !report.has_granted_to_unnamed_process &&
-           FindRecordVersion(report.unsaved_version, kClusterRecordName).term == term_ &&
-           CoversVersion(report.unsaved_version, version_);
+           IsCoveredBy(report.unsaved_version);
   };
   // A member that has been down for longer than kFencingDelay causes no delay.
   return std::ranges::all_of(ListLaggingMembers(leader), [&](const std::string& lagging_id) {

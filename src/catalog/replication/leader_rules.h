@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -47,10 +48,13 @@ class Acknowledgement {
   NodeIdSet ListLaggingMembers(const CatalogReplica& leader) const;
 
  private:
+  bool IsCoveredBy(const SharedVersion& version) const;
   bool HasApplied(const CatalogReplica& leader, const std::string& node_id) const;
 
   uint64_t term_;
   CatalogVersion version_;
+  // By digest: whether a reported version covers `version_`. Most nodes report the same few.
+  mutable std::map<uint64_t, bool> covering_versions_;
   // Since then every read quorum has included a member with the records.
   std::optional<LeaseTime> quorum_time_;
 };

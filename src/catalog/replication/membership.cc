@@ -60,9 +60,12 @@ bool IsProcessUnfenced(const pb::ClusterRecord& cluster, const pb::NodeRecord& p
 }
 
 NodeIdSet ListMembersExcept(const pb::ClusterRecord& cluster, NodePredicate predicate) {
-  NodeIdSet members(cluster.members().begin(), cluster.members().end());
-  members.insert(cluster.previous_members().begin(), cluster.previous_members().end());
-  std::erase_if(members, predicate);
+  NodeIdSet members;
+  for (const NodeIdList* node_ids : {&cluster.members(), &cluster.previous_members()}) {
+    for (const std::string& node_id : *node_ids) {
+      if (!predicate(node_id)) members.insert(node_id);
+    }
+  }
   return members;
 }
 

@@ -1,5 +1,5 @@
-// Encodes the catalog versions of a sync message. A version has an entry for each index, so one
-// that the receiver already has is sent only as a digest.
+// Encodes the catalog versions of a sync message. A version has an entry for each index, so it is
+// sent as its difference from one that the receiver has.
 #pragma once
 
 #include <cstdint>
@@ -25,18 +25,19 @@ struct SharedVersion {
   uint64_t digest = 0;
 };
 
-// If `version` has `receiver_digest`, writes only the cluster record's entry. Returns its digest.
-uint64_t EncodeVersion(const SharedVersion& version, uint64_t receiver_digest, VersionMap& output);
-CatalogVersion DecodeEntries(const VersionMap& input);
+// Writes the cluster record's entry and those that differ from `base`. Returns the digest.
+uint64_t EncodeVersion(const SharedVersion& version, const SharedVersion& base, VersionMap& output);
 
 // The versions that one replica has recently had. Not thread-safe.
-class VersionDecoder {
+class VersionHistory {
  public:
   void AddVersion(SharedVersion version);
+  std::optional<SharedVersion> FindVersion(uint64_t digest) const;
 
-  // `digest` is 0 from a sender that always writes all entries. Returns nullopt if some are omitted
-  // and unknown.
-  std::optional<SharedVersion> DecodeVersion(const VersionMap& input, uint64_t digest) const;
+  // Reverses EncodeVersion. `digest` is 0 from a sender that always writes all entries. Returns
+  // nullopt if the result does not have `digest`.
+  std::optional<SharedVersion> DecodeVersion(const VersionMap& input, uint64_t digest,
+                                             const SharedVersion& base) const;
 
  private:
   // Newest first.

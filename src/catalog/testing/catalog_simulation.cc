@@ -259,7 +259,38 @@ void CatalogSimulation::InjectQuotaFault() {
   if (DrawEvent(0.5)) StartProcess(copy_name);
 }
 
+void CatalogSimulation::InjectRelayFault() {
+  EndFaults();
+  Run(milliseconds(random_.NextBelow(8000)));
+  const std::string& name = DrawName(node_names_);
+  const std::string& relay_name = DrawName(node_names_);
+  for (const std::string& other_name : endpoint_names_) {
+    if (other_name != relay_name) CutLink(name, other_name);
+  }
+  for (const char* other_name : {"c0", "c1", kEtcd}) CutLink(relay_name, other_name);
+  if (DrawEvent(0.5)) {
+    const Duration pause = milliseconds(random_.NextBelow(10'000));
+    for (const char* other_name : {"c0", "c1"})
+      processes_.at(other_name).resume_time = time_ + pause;
+  }
+  Run(milliseconds(random_.NextBelow(12'000)));
+  if (DrawEvent(0.5)) {
+    for (const std::string& other_name : node_names_) {
+      if (other_name != name) CutLink(relay_name, other_name);
+    }
+  } else {
+    CutLink(name, relay_name);
+    for (const char* other_name : {"c0", "c1"}) {
+      cut_links_.erase({relay_name, other_name});
+      cut_links_.erase({other_name, relay_name});
+    }
+  }
+  Run(milliseconds(random_.NextBelow(8000)));
+}
+
 void CatalogSimulation::InjectFault() {
+  if (has_relay_faults_ && DrawEvent(0.5)) InjectRelayFault();
+  if (has_disk_faults_ && DrawEvent(0.5)) MakeDiskUnwritable(DrawName(node_names_));
   if (has_clone_faults_ && DrawEvent(0.4)) InjectCloneFault();
   if (has_membership_faults_ && DrawEvent(0.4)) InjectMembershipFault();
   switch (random_.NextBelow(10)) {
@@ -409,6 +440,8 @@ void CatalogSimulation::ExcludeChangesAfterTripleLoss() {
 }
 
 void CatalogSimulation::SendPacket(Packet packet) {
+  ++packet_count_;
+  packet_bytes_ += packet.message.ByteSizeLong();
   if (cut_links_.contains({packet.sender, packet.receiver})) return;
   const uint64_t max_delay_ms = is_network_slow_ && DrawEvent(0.3) ? 10'000 : 100;
   packets_.emplace(time_ + milliseconds(random_.NextBelow(max_delay_ms)), std::move(packet));
@@ -430,6 +463,10 @@ void CatalogSimulation::DeliverPacket(Packet packet) {
     packet.message.clear_records();
     packet.message.clear_known_versions();
     packet.message.clear_known_digest();
+  }
+  if (bug_ == PlantedBug::kDelegateEveryGrant) packet.message.set_is_delegable(true);
+  if (bug_ == PlantedBug::kDelegateAWholeLease && packet.message.delegated_lease_ns() > 0) {
+    packet.message.set_delegated_lease_ns(kLeaseDuration.count());
   }
   if (bug_ == PlantedBug::kCountUnnamedProcessAsFenced) packet.message.clear_is_unfenced();
   if (bug_ == PlantedBug::kIgnoreGrantsToUnnamedProcesses) {
@@ -453,10 +490,11 @@ void CatalogSimulation::ExchangeMessages(const std::string& name, Memory& memory
     replica.MergeStoredCatalog(store_).IgnoreError();
   }
   replica.UpdateEstablishment(now);
+  const SyncSchedule schedule = replica.PlanSyncs(now);
   for (const auto& [peer, node] : last_node_records_) {
     const Duration elapsed = time_ - memory.request_times[peer];
     if (peer == replica.node_id() || elapsed < kSyncInterval / 4) continue;
-    if (elapsed < replica.GetSyncInterval(peer, now)) continue;
+    if (elapsed < schedule.GetInterval(peer)) continue;
     memory.request_times[peer] = time_;
     SendPacket({name, node->addresses().grpc(), true,
                 replica.CreateRequest(peer, node->incarnation(), now)});

@@ -36,6 +36,8 @@ enum class PlantedBug {
   kNameSuccessorAsFenced,
   kCountUnnamedProcessAsFenced,
   kIgnoreGrantsToUnnamedProcesses,
+  kDelegateEveryGrant,
+  kDelegateAWholeLease,
 };
 
 class CatalogSimulation {
@@ -55,8 +57,13 @@ class CatalogSimulation {
   // The random faults then include shutdowns, evictions, reboots, power failures of all machines,
   // and block-level clones of "n0" on both spare machines. "n0" is never one of two members.
   void EnableCloneFaults();
+  // The random faults then include long outages in which a node reaches only one peer, and that
+  // peer no controller.
+  void EnableRelayFaults() { has_relay_faults_ = true; }
   // The disk of `name` keeps its present catalog until EndFaults.
   void MakeDiskUnwritable(const std::string& name) { unwritable_disks_.insert(name); }
+  // The random faults then include that, also for the disk's next process.
+  void EnableDiskFaults() { has_disk_faults_ = true; }
   // Starts a process with the id and a copy of the disk of the process `original`.
   // A clone takes `original` for its own machine before a reboot.
   void StartCopy(const std::string& name, const std::string& original, bool is_clone = false);
@@ -83,6 +90,9 @@ class CatalogSimulation {
   // The acknowledged changes that violation() ignores, because three copies lacked them at once.
   // Always 0 with EnableCloneFaults.
   size_t GetExcludedChangeCount() const { return excluded_change_count_; }
+  // The requests and responses that have been sent, and their sizes.
+  uint64_t packet_count() const { return packet_count_; }
+  uint64_t packet_bytes() const { return packet_bytes_; }
   // Returns process names.
   NodeIdSet ListServingNodes() const;
 
@@ -149,6 +159,7 @@ class CatalogSimulation {
   void InjectMembershipFault();
   void InjectQuotaFault();
   void InjectCloneFault();
+  void InjectRelayFault();
 
   void RunStep();
   void SendPacket(Packet packet);
@@ -174,6 +185,8 @@ class CatalogSimulation {
   bool has_membership_faults_ = false;
   bool has_quota_faults_ = false;
   bool has_clone_faults_ = false;
+  bool has_relay_faults_ = false;
+  bool has_disk_faults_ = false;
   bool is_etcd_full_ = false;
   bool are_copies_stopped_ = false;
   bool is_network_slow_ = false;
@@ -188,6 +201,8 @@ class CatalogSimulation {
   // Pairs of a sender and a receiver.
   std::set<std::pair<std::string, std::string>> cut_links_;
   std::multimap<Duration, Packet> packets_;
+  uint64_t packet_count_ = 0;
+  uint64_t packet_bytes_ = 0;
 
   Catalog etcd_;
   std::vector<Catalog> etcd_history_ = {{}};
