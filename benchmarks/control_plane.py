@@ -7,28 +7,44 @@ import argparse
 import concurrent.futures
 import functools
 import os
+import shlex
 import signal
 import statistics
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 
 import flashvec
-from benchmarks.node_stats import fetch_node_stats
 from benchmarks.run_benchmark import run_cluster, run_flashvec
 
 CALLER_COUNT = 32
+# Several times the recent ids that the leader merges into one object.
+DENIAL_COUNT = 600
+PUBLICATIONS_PER_MINUTE = 30
+LEASE_LOSS_MESSAGE = "this node may have missed a catalog change"
+
+
+def time_call(function: Callable[[], object]) -> float:
+    start_time = time.monotonic()
+    function()
+    return 1000 * (time.monotonic() - start_time)
+
+
+def format_durations(durations: Sequence[float]) -> str:
+    median, percentile = statistics.median(durations), np.percentile(durations, 99)
+    return f"median {median:.0f} ms, p99 {percentile:.0f} ms, maximum {max(durations):.0f} ms"
 
 
 def time_calls(function: Callable[[], object], count: int) -> str:
-    durations = []
-    for _ in range(count):
-        start_time = time.monotonic()
-        function()
-        durations.append(1000 * (time.monotonic() - start_time))
-    return f"median {statistics.median(durations):.0f} ms, maximum {max(durations):.0f} ms"
+    return format_durations([time_call(function) for _ in range(count)])
+
+
+def read_cpu_seconds(process_directory: Path) -> float:
+    pid = int((process_directory / "pid").read_text())
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 class ControlPlaneBenchmark:
@@ -37,6 +53,12 @@ class ControlPlaneBenchmark:
         self.config = options.directory / "cluster.toml"
         self.admin = flashvec.AdminClient.from_config(self.config)
         self.generator = np.random.default_rng()
+        self.node_directories = [options.directory / f"node{n}" for n in range(options.nodes)]
+
+    def read_cpu_times(self) -> np.ndarray:
+        """Returns the CPU seconds of the controller, and then those of each node."""
+        directories = [self.options.directory / "controller0", *self.node_directories]
+        return np.array([read_cpu_seconds(directory) for directory in directories])
 
     def generate_rows(self, row_count: int) -> Path:
         path: Path = self.options.directory / f"{row_count}.fbin"
@@ -70,12 +92,52 @@ class ControlPlaneBenchmark:
             print(f"publication of {count} rows, beside 3M rows: {time_calls(build, 3)}")
         self.admin.cancel_build("large", large_build.version)
 
+    def measure_publications(self) -> None:
+        def publish_version(number: int) -> float:
+            return time_call(lambda: self.admin.build(f"minute{number % 10}", path, "l2"))
+
+        def run_queries(label: str) -> None:
+            report = run_flashvec(
+                self.options.binary, "--config", self.config, "bench", "served", "--queries",
+                self.generate_rows(20_000), "--rate", self.options.rate, "--duration-s", 60,
+                "--warmup-s", 2, "--recall-queries", 0,
+            )  # fmt: skip
+            names = ("answered", "refused", "latency_mean_ms", "latency_p999_ms", "goodput_qps")
+            print(f"queries {label}:", {name: report[name] for name in names})
+
+        path, large_path = self.generate_rows(1000), self.generate_rows(3_000_000)
+        self.admin.build("served", self.generate_rows(200_000), "l2", k_range=(1000, 3000))
+        print(f"publication alone: {format_durations([publish_version(n) for n in range(10)])}")
+        run_queries("alone")
+        large_build = self.admin.start_build("large", large_path, "l2")
+        time.sleep(10)
+        with concurrent.futures.ThreadPoolExecutor(PUBLICATIONS_PER_MINUTE + 1) as executor:
+            queries = executor.submit(run_queries, "beside the builds")
+            publications = []
+            for number in range(PUBLICATIONS_PER_MINUTE):
+                publications.append(executor.submit(publish_version, number))
+                time.sleep(60 / PUBLICATIONS_PER_MINUTE)
+            queries.result()
+            durations = format_durations([publication.result() for publication in publications])
+        print(f"{PUBLICATIONS_PER_MINUTE} publications a minute beside 3M rows: {durations}")
+        # This fails if the large build has finished too early.
+        self.admin.cancel_build("large", large_build.version)
+
+    def time_denials(self, index: str) -> str:
+        cpu_times = self.read_cpu_times()
+        durations = time_calls(lambda: self.deny_ids(index), self.options.denials)
+        cpu_ms = 1000 * (self.read_cpu_times() - cpu_times) / self.options.denials
+        return (
+            f"{durations}; CPU: {cpu_ms[0]:.1f} ms on the controller, "
+            f"{cpu_ms[1:].mean():.1f} ms on a node"
+        )
+
     def measure_denials(self) -> None:
-        print(f"denial: {time_calls(lambda: self.deny_ids('small0'), 20)}")
+        print(f"denial: {self.time_denials('small0')}")
 
     def measure_long_denylist(self) -> None:
         self.deny_ids("small1", max(1, 990_000 - self.admin.get_index("small1").denied_id_count))
-        print(f"denial after 990,000 ids: {time_calls(lambda: self.deny_ids('small1'), 20)}")
+        print(f"denial after 990,000 ids: {self.time_denials('small1')}")
         with concurrent.futures.ThreadPoolExecutor(CALLER_COUNT) as executor:
             start_time = time.monotonic()
             calls = executor.map(self.deny_ids, ["small1"] * 8 * CALLER_COUNT)
@@ -84,19 +146,24 @@ class ControlPlaneBenchmark:
         print(f"{CALLER_COUNT} callers: {rate:.1f} denials/s; another index: {duration}")
 
     def measure_leases(self) -> None:
-        def read_cpu_seconds() -> float:
-            return float(fetch_node_stats(self.options.directory).cpu_seconds)
+        def count_lease_losses() -> int:
+            logs = [(directory / "log").read_text() for directory in self.node_directories]
+            return sum(log.count(LEASE_LOSS_MESSAGE) for log in logs)
 
         def run_queries(label: str, client: flashvec.Client) -> None:
-            start_time, cpu_seconds, failure_count = time.monotonic(), read_cpu_seconds(), 0
+            loss_count, failure_count = count_lease_losses(), 0
+            start_time, cpu_times = time.monotonic(), self.read_cpu_times()
             while time.monotonic() < start_time + 15:
                 try:
                     client.search("small0", np.ones(64), 1, timeout=1)
                 except flashvec.FlashvecError:
                     failure_count += 1
                 time.sleep(0.05)
-            share = (read_cpu_seconds() - cpu_seconds) / (time.monotonic() - start_time)
-            print(f"{label}: {share:.1%} of a core on a node, {failure_count} failed queries")
+            shares = (self.read_cpu_times() - cpu_times)[1:] / (time.monotonic() - start_time)
+            print(
+                f"{label}: {shares.mean():.1%} of a core on a node, at most {shares.max():.1%}; "
+                f"{failure_count} failed queries, {count_lease_losses() - loss_count} lost leases"
+            )
 
         pid = int((self.options.directory / "controller0/pid").read_text())
         with flashvec.Client.from_config(self.config) as client:
@@ -106,6 +173,7 @@ class ControlPlaneBenchmark:
                 run_queries("without a controller", client)
             finally:
                 os.kill(pid, signal.SIGCONT)
+            run_queries("after its return", client)
 
 
 MEASUREMENTS = {
@@ -113,6 +181,7 @@ MEASUREMENTS = {
     "denials": ControlPlaneBenchmark.measure_denials,
     "long-denylist": ControlPlaneBenchmark.measure_long_denylist,
     "leases": ControlPlaneBenchmark.measure_leases,
+    "publications": ControlPlaneBenchmark.measure_publications,
 }
 
 
@@ -124,10 +193,13 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--indexes", type=int, default=2)
+    parser.add_argument("--denials", type=int, default=DENIAL_COUNT)
+    parser.add_argument("--rate", type=float, default=500, help="queries/s beside publications")
+    parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
     options = parser.parse_args()
     with run_cluster(
         options.binary, options.directory, "--nodes", options.nodes, "--workers", options.workers,
-        "--drives-per-node", 2,
+        "--drives-per-node", 2, *shlex.split(options.cluster_arguments),
     ):  # fmt: skip
         benchmark = ControlPlaneBenchmark(options)
         benchmark.create_indexes()

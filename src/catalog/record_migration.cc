@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "catalog/denylist_record.h"
 #include "catalog/records.h"
 
 namespace flashvec {
@@ -73,6 +74,7 @@ void MigrateDefaultTag(pb::IndexRecord& index) {
 void MigrateIndexRecord(pb::IndexRecord& index) {
   MigrateRegistrationCounts(index);
   MigrateDefaultTag(index);
+  ClearReplacedDeniedIds(index);
 }
 
 }  // namespace flashvec

@@ -52,8 +52,13 @@ absl::StatusOr<std::shared_ptr<Record>> ReadNewerRecord(ObjectStore& store, cons
                                                         StoredCatalog& catalog) {
   const std::string name = key.substr(key.rfind('/') + 1);
   const std::optional<RecordVersion> version = ParseObjectName(name);
-  const RecordVersion known_version =
-      FindRecordVersion(GetCatalogVersion(catalog.records), record_name);
+  const auto index = catalog.records.indexes.find(record_name);
+  RecordVersion known_version;
+  if (record_name == kClusterRecordName) {
+    known_version = GetRecordVersion(*catalog.records.cluster);
+  } else if (index != catalog.records.indexes.end()) {
+    known_version = GetRecordVersion(*index->second);
+  }
   // A controller of format 2 keeps the term in a later one's record, but omits it from the name.
   if (!version || (version->term != 0 && version <= known_version)) return nullptr;
   ASSIGN_OR_RETURN(const std::string bytes, store.Read(key));
@@ -69,8 +74,10 @@ absl::StatusOr<std::shared_ptr<Record>> ReadNewerRecord(ObjectStore& store, cons
   return nullptr;
 }
 
+// Returns whether the store had `stored_version` of the record.
 template <typename Record>
-absl::Status WriteRecord(ObjectStore& store, std::string_view prefix, const Record& record) {
+absl::StatusOr<bool> WriteRecord(ObjectStore& store, std::string_view prefix, const Record& record,
+                                 RecordVersion stored_version) {
   const std::string bytes = record.SerializeAsString();
   const std::string key = absl::StrCat(prefix, "/", GetObjectName(GetRecordVersion(record), bytes));
   RETURN_IF_ERROR(store.Write(key, bytes));
@@ -80,7 +87,15 @@ absl::Status WriteRecord(ObjectStore& store, std::string_view prefix, const Reco
   for (size_t position = 0; position + kKeptObjectCount < objects.size(); ++position) {
     RETURN_IF_ERROR(store.Delete(objects[position].key));
   }
-  return absl::OkStatus();
+  return std::ranges::any_of(objects, [&](const ObjectInfo& object) {
+    return ParseObjectName(object.key.substr(object.key.rfind('/') + 1)) == stored_version;
+  });
+}
+
+absl::StatusOr<bool> WriteIndexRecord(ObjectStore& store, const pb::IndexRecord& index,
+                                      const CatalogVersion& stored_version) {
+  return WriteRecord(store, absl::StrCat(kIndexPrefix, "/", index.name()), index,
+                     FindRecordVersion(stored_version, index.name()));
 }
 
 }  // namespace
@@ -107,6 +122,19 @@ absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store) {
 
 absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& records,
                                 const CatalogVersion& stored_version) {
+  const pb::CatalogRecords changes = EncodeRecords(records, stored_version);
+  if (changes.has_cluster()) return RepairStoredCatalog(store, records, stored_version);
+  bool is_intact = true;
+  for (const pb::IndexRecord& index : changes.indexes()) {
+    ASSIGN_OR_RETURN(const bool had_record, WriteIndexRecord(store, index, stored_version));
+    is_intact &= had_record;
+  }
+  if (is_intact) return absl::OkStatus();
+  return RepairStoredCatalog(store, records, GetCatalogVersion(records));
+}
+
+absl::Status RepairStoredCatalog(ObjectStore& store, const CatalogRecords& records,
+                                 const CatalogVersion& stored_version) {
   ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(kCatalogPrefix));
   CatalogVersion listed_version;
   for (const ObjectInfo& object : objects) {
@@ -117,11 +145,11 @@ absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& record
   }
   const pb::CatalogRecords changes = EncodeRecords(records, listed_version);
   for (const pb::IndexRecord& index : changes.indexes()) {
-    RETURN_IF_ERROR(WriteRecord(store, absl::StrCat(kIndexPrefix, "/", index.name()), index));
+    RETURN_IF_ERROR(WriteIndexRecord(store, index, {}).status());
   }
   // Last, so that a copy with a cluster id has every record from before its assignment.
-  if (changes.has_cluster()) RETURN_IF_ERROR(WriteRecord(store, kClusterPrefix, changes.cluster()));
-  return absl::OkStatus();
+  if (!changes.has_cluster()) return absl::OkStatus();
+  return WriteRecord(store, kClusterPrefix, changes.cluster(), {}).status();
 }
 
 }  // namespace flashvec

@@ -32,9 +32,13 @@ struct StoredCatalog {
 
 absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store);
 
-// Writes the records that are newer than in `stored_version` or whose objects the store has lost
-// since, and deletes their oldest objects.
+// Writes the records that are newer than in `stored_version`, and deletes their oldest objects.
+// Lists only those records, unless one is new, is the cluster's or was lost: it then repairs all.
 absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& records,
                                 const CatalogVersion& stored_version);
+
+// The same, but lists every record, and also writes those whose objects the store has lost.
+absl::Status RepairStoredCatalog(ObjectStore& store, const CatalogRecords& records,
+                                 const CatalogVersion& stored_version);
 
 }  // namespace flashvec

@@ -9,6 +9,7 @@
 #include <absl/time/clock.h>
 
 #include "bench/exact_neighbors.h"
+#include "catalog/denylist_record.h"
 #include "catalog/replication/catalog_store.h"
 #include "client/search_messages.h"
 #include "dataset/ground_truth.h"
@@ -117,7 +118,7 @@ absl::Status BenchSession::LoadDenylist() {
     return absl::NotFoundError("the catalog in store.uri has no index " + index);
   }
   denylist_revision_ = record->second->denylist_revision();
-  ASSIGN_OR_RETURN(Denylist base, Denylist::Read(*store, record->second->denylist()));
+  ASSIGN_OR_RETURN(Denylist base, Denylist::Read(*store, GetDenylistObject(*record->second)));
   denylist_ = {std::make_shared<Denylist>(std::move(base)), record->second->recent_denied_ids()};
   return absl::OkStatus();
 }

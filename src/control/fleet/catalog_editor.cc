@@ -5,7 +5,8 @@
 #include <utility>
 
 #include <absl/strings/str_format.h>
-#include <google/protobuf/util/message_differencer.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include "catalog/records.h"
 #include "util/name.h"
@@ -15,6 +16,18 @@ namespace flashvec {
 namespace {
 
 constexpr Duration kRecoveryTimeout = kEstablishmentGracePeriod + std::chrono::seconds(2);
+
+// MessageDifferencer is too slow for a comparison of every index after each change.
+std::string SerializeDeterministically(const google::protobuf::Message& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream output(&stream);
+    output.SetSerializationDeterministic(true);
+    message.SerializeToCodedStream(&output);
+  }
+  return bytes;
+}
 
 absl::Status CreateMissingIndexError(std::string_view name) {
   return absl::NotFoundError(absl::StrFormat("index \"%s\" does not exist", name));
@@ -44,6 +57,7 @@ CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence, CatalogSync& s
     : etcd_(etcd),
       fence_(std::move(fence)),
       sync_(sync),
+      evicted_requests_(etcd),
       watcher_(WatchCatalog(etcd, std::bind_front(&CatalogEditor::AcceptWatchedCatalog, this))) {}
 
 void CatalogEditor::AcceptWatchedCatalog(const Catalog& catalog) {
@@ -69,8 +83,12 @@ NodeIdSet CatalogEditor::ListSilentNodes(const Catalog& catalog) const {
 }
 
 void CatalogEditor::UpdateSilentNodes() {
-  NodeIdSet node_ids = ListSilentNodes(GetWatchedCopy());
-  const std::lock_guard lock(mutex_);
+  Catalog copy;
+  std::unique_lock lock(mutex_);
+  copy.nodes = catalog_.nodes;
+  lock.unlock();
+  NodeIdSet node_ids = ListSilentNodes(copy);
+  lock.lock();
   if (node_ids == catalog_.silent_nodes) return;
   catalog_.silent_nodes = std::move(node_ids);
   state_changed_.NotifyAll();
@@ -181,7 +199,7 @@ absl::StatusOr<CatalogEntry<Record>> CatalogEditor::WriteRecord(const std::strin
                                                                 const CatalogEntry<Record>& entry,
                                                                 Record record,
                                                                 EtcdTransaction conditions) {
-  if (google::protobuf::util::MessageDifferencer::Equals(*entry, record)) return entry;
+  if (SerializeDeterministically(*entry) == SerializeDeterministically(record)) return entry;
   if (record.cluster_id() == 0) {
     record.set_cluster_id(
         sync_.Read([](const CatalogReplica& replica, LeaseTime) { return replica.cluster_id(); }));
@@ -203,8 +221,11 @@ absl::StatusOr<CatalogEntry<Record>> CatalogEditor::WriteRecord(const std::strin
 absl::StatusOr<IndexEntry> CatalogEditor::WriteIndex(const IndexEntry& entry,
                                                      pb::IndexRecord record) {
   const std::string key = GetIndexKey(record.name());
-  ASSIGN_OR_RETURN(IndexEntry result, WriteRecord(key, entry, std::move(record)));
-  MergeIntoReplica({.indexes = {{result->name(), result}}});
+  EtcdTransaction transaction;
+  RETURN_IF_ERROR(evicted_requests_.AddWrites(*entry, record, transaction));
+  ASSIGN_OR_RETURN(IndexEntry result,
+                   WriteRecord(key, entry, std::move(record), std::move(transaction)));
+  if (result.record != entry.record) MergeIntoReplica({.indexes = {{result->name(), result}}});
   return result;
 }
 
@@ -243,9 +264,17 @@ absl::Status CatalogEditor::EditCluster(absl::FunctionRef<absl::Status(pb::Clust
   }
 }
 
+absl::StatusOr<bool> CatalogEditor::IsRequestRecorded(const pb::IndexRecord& index,
+                                                      const RequestKey& request) {
+  ASSIGN_OR_RETURN(const bool is_recorded, request.IsRecorded(index.request_log()));
+  return is_recorded ? true : evicted_requests_.Contains(index, request);
+}
+
 absl::StatusOr<IndexEntry> CatalogEditor::EditIndexOnce(std::string_view name,
                                                         const RequestKey& request, IndexEdit edit) {
-  const auto edit_once = [&](pb::IndexRecord& record) {
+  const auto edit_once = [&](pb::IndexRecord& record) -> absl::Status {
+    ASSIGN_OR_RETURN(const bool is_recorded, IsRequestRecorded(record, request));
+    if (is_recorded) return absl::OkStatus();
     return request.ExecuteOnce(
         record, [&] { return IsDropped(record) ? CreateMissingIndexError(name) : edit(record); });
   };

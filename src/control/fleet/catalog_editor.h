@@ -15,6 +15,7 @@
 #include "catalog/catalog.h"
 #include "catalog/etcd_client.h"
 #include "catalog/replication/catalog_sync.h"
+#include "control/fleet/evicted_requests.h"
 #include "control/fleet/request_log.h"
 #include "util/clock.h"
 #include "util/steady_condition_variable.h"
@@ -75,6 +76,8 @@ class CatalogEditor {
                                        bool may_create = false);
   absl::Status EditCluster(absl::FunctionRef<absl::Status(pb::ClusterRecord&)> edit);
 
+  // RequestKey::IsRecorded, also for the requests that the log of `index` has lately evicted.
+  absl::StatusOr<bool> IsRequestRecorded(const pb::IndexRecord& index, const RequestKey& request);
   // Like EditIndex, but skips `edit` if `request` has edited the index before.
   absl::StatusOr<IndexEntry> EditIndexOnce(std::string_view name, const RequestKey& request,
                                            IndexEdit edit);
@@ -93,6 +96,7 @@ class CatalogEditor {
   EtcdClient& etcd_;
   const LeaderFence fence_;
   CatalogSync& sync_;
+  EvictedRequests evicted_requests_;
   const TimePoint start_time_ = Clock::now();
   std::stop_source stop_source_;
 

@@ -23,6 +23,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kPollInterval = milliseconds(25);
+constexpr Duration kWatchTimeout = milliseconds(100);
 constexpr Duration kRetryInterval = milliseconds(250);
 // A probe waits this long for all members, and kProbeTimeout for a write quorum.
 constexpr Duration kProbeStragglerTimeout = seconds(1);
@@ -226,11 +227,16 @@ absl::Status CatalogLeader::RestoreIndexes() {
 }
 
 absl::Status CatalogLeader::UpdateMembers() {
-  Catalog catalog = editor_.GetWatchedCopy();
-  // Either the watch lags, or a node has shown a record that etcd has lost and Read ends the term.
-  if (GetCatalogVersion(catalog) != GetCatalogVersion(sync_.GetRecords())) {
-    ASSIGN_OR_RETURN(catalog, editor_.Read());
-  }
+  // After the timeout, either the watch lags, or a node has shown a record that etcd has lost and
+  // Read ends the term.
+  const SharedVersion version =
+      sync_.Read([](const CatalogReplica& replica, LeaseTime) { return replica.shared_version(); });
+  const auto has_version = [&](const Catalog& copy) {
+    return CoversVersion(GetCatalogVersion(copy), *version);
+  };
+  absl::StatusOr<Catalog> watched_copy =
+      editor_.WaitUntil(has_version, Clock::now() + kWatchTimeout);
+  ASSIGN_OR_RETURN(Catalog catalog, watched_copy.ok() ? std::move(watched_copy) : editor_.Read());
   if (catalog.cluster->cluster_id() == 0 && mirror_.GetClusterId() != 0) {
     pb::ClusterRecord cluster = *catalog.cluster;
     cluster.set_cluster_id(mirror_.GetClusterId());
@@ -347,12 +353,11 @@ absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
 
 absl::Status CatalogLeader::AcknowledgeChanges() {
   const TimePoint start_time = Clock::now();
-  const CatalogRecords records = sync_.GetRecords();
-  const CatalogVersion version = GetCatalogVersion(records);
+  const auto [cluster, version] = sync_.Read([](const CatalogReplica& replica, LeaseTime) {
+    return std::pair(replica.records().cluster, replica.version());
+  });
   Acknowledgement acknowledgement(version, editor_.GetTerm());
-  NodeIdSet lagging_members;
   const auto is_complete = [&](const CatalogReplica& replica, LeaseTime now) {
-    lagging_members = acknowledgement.ListLaggingMembers(replica);
     return acknowledgement.CheckCompletion(replica, now);
   };
   const bool has_completed = sync_.WaitUntil(is_complete, kAcknowledgementTimeout, stop_token_);
@@ -360,11 +365,14 @@ absl::Status CatalogLeader::AcknowledgeChanges() {
   RETURN_IF_ERROR(editor_.Commit({}).status());
   if (stop_token_.stop_requested()) return CreateTermEndedError();
   if (!has_completed) {
+    const NodeIdSet lagging_members = sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+      return acknowledgement.ListLaggingMembers(replica);
+    });
     return absl::UnknownError(absl::StrCat("the outcome is unknown: the change is in etcd, but ",
                                            FormatNodeIds(lagging_members), " did not apply it"));
   }
   // After a loss of etcd, a stopped member that restarts may reach only the store.
-  if (records.cluster->members().empty() || !records.cluster->stopped_members().empty()) {
+  if (cluster->members().empty() || !cluster->stopped_members().empty()) {
     return mirror_.WaitUntilStored(version, start_time + kStoreTimeout, stop_token_);
   }
   mirror_.WaitUntilStored(version, start_time + kOptionalStoreTimeout, stop_token_).IgnoreError();
@@ -379,6 +387,15 @@ absl::StatusOr<Catalog> CatalogLeader::StoreIndexes() {
   // This fails if the store, read only now, had a record that etcd has lost.
   RETURN_IF_ERROR(editor_.Read().status());
   return catalog;
+}
+
+absl::StatusOr<IndexEntry> CatalogLeader::StoreIndex(std::string_view name) {
+  ASSIGN_OR_RETURN(CatalogRecords records, editor_.ReadIndex(name));
+  CatalogVersion version = GetCatalogVersion(records);
+  version.erase(kClusterRecordName);
+  RETURN_IF_ERROR(mirror_.WaitUntilStored(version, Clock::now() + kStoreTimeout, stop_token_));
+  RETURN_IF_ERROR(editor_.ReadIndex(name).status());
+  return records.indexes[std::string(name)];
 }
 
 absl::StatusOr<Catalog> CatalogLeader::ReadDurableIndexes() {

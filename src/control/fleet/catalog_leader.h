@@ -42,7 +42,9 @@ class CatalogLeader {
   // For the changes that concern builds and no query. Returns the catalog once its index records
   // are also in the store, which makes them durable without the nodes.
   absl::StatusOr<Catalog> StoreIndexes();
-  // The same, but acknowledged records suffice if the store refuses writes.
+  // The same for one index. The record of an unknown one is empty.
+  absl::StatusOr<IndexEntry> StoreIndex(std::string_view name);
+  // Like StoreIndexes, but acknowledged records suffice if the store refuses writes.
   absl::StatusOr<Catalog> ReadDurableIndexes();
   // Likewise for the cluster record.
   absl::Status StoreClusterRecord();

@@ -7,6 +7,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "catalog/denylist_record.h"
 #include "catalog/records.h"
 #include "control/fleet/publication.h"
 #include "util/status.h"
@@ -40,7 +41,8 @@ v1::ShardInfo DescribeShard(const pb::IndexRecord& index, const pb::ShardRecord&
 }
 
 bool HasLoadedEverything(const pb::NodeRecord& node, const pb::IndexRecord& index) {
-  if (index.has_denylist() && !HasLoadedItem(node, index.denylist().checksum())) return false;
+  if (HasDenylistObject(index) && !HasLoadedItem(node, GetDenylistObject(index).checksum()))
+    return false;
   return std::ranges::all_of(ListLoadedVersions(index), [&](uint64_t version) {
     return std::ranges::all_of(ListRequiredItems(index, version, node.id()),
                                [&](uint64_t item_id) { return HasLoadedItem(node, item_id); });
@@ -171,7 +173,7 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
   info.set_has_writes(index.has_writes());
   info.set_trimmed_revision(index.trimmed_revision());
   info.set_denylist_revision(index.denylist_revision());
-  info.set_denied_id_count(index.denylist().size() / sizeof(uint64_t) +
+  info.set_denied_id_count(GetDenylistObject(index).size() / sizeof(uint64_t) +
                            index.recent_denied_ids_size());
   std::set<uint64_t> versions;
   for (const auto& [version, record] : index.versions()) versions.insert(version);

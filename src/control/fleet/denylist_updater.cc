@@ -1,6 +1,7 @@
 #include "control/fleet/denylist_updater.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <optional>
 #include <string>
@@ -11,9 +12,11 @@
 #include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/denylist_record.h"
 #include "catalog/records.h"
 #include "storage/objects/object_ref.h"
 #include "util/hash.h"
+#include "util/periodic_thread.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -27,11 +30,15 @@ constexpr std::chrono::seconds kLoadTimeout(7);
 constexpr std::chrono::seconds kStragglerBackoff(30);
 // An audit adds up to this many ids to the exclusions of each answer.
 constexpr size_t kMaxHistoryIdCount = 1000;
-// Every change of an index copies them to etcd and to all nodes.
-constexpr size_t kMaxRecentIdCount = 256;
+// Every change of an index copies the recent ids to etcd and to all nodes. More than the first
+// count are merged into a new object: in the background, unless one request adds them or they
+// exceed the second count.
+constexpr size_t kMergedIdCount = 256;
+constexpr size_t kMaxRecentIdCount = 1024;
+constexpr std::chrono::seconds kMergeRetryInterval(1);
 constexpr uint32_t kFirstFormatWithRecentIds = 5;
 
-// A node of an earlier release would ignore them, so it must be unable to serve the index.
+// A node of an earlier release refuses the queries of an index that has them.
 bool CanHoldRecentIds(const pb::IndexRecord& index, const Catalog& catalog) {
   const auto needs_new_node = [](const auto& version) {
     return version.second.format_version() >= kFirstFormatWithRecentIds;
@@ -63,12 +70,55 @@ std::string GetRevisionKey(std::string_view index, uint64_t revision, uint64_t c
   return absl::StrFormat("%s/%020d-%016x", GetRevisionPrefix(index), revision, checksum);
 }
 
+bool IsLoadedOnAnyNode(const pb::ObjectRef& ref, const Catalog& catalog) {
+  return std::ranges::any_of(catalog.nodes, [&](const auto& node) {
+    return catalog.IsNodeAvailable(node.first) && HasLoadedItem(*node.second, ref.checksum());
+  });
+}
+
+std::optional<pb::ObjectRef> CopyDenylistObject(const pb::IndexRecord& index) {
+  return HasDenylistObject(index) ? std::optional(GetDenylistObject(index)) : std::nullopt;
+}
+
+// The effect of a request on the denylist of an index.
+struct DenylistChange {
+  // Afterwards: the denied ids that the object lacks, ascending.
+  std::vector<uint64_t> recent_ids;
+  size_t added_count = 0;
+  // Those of the request's `allow_ids` that were denied, ascending.
+  std::vector<uint64_t> allowed_ids;
+  bool allows_stored_id = false;
+};
+
+// Takes time in the size of the request, and only in the logarithm of `stored_ids`.
+absl::StatusOr<DenylistChange> ComputeChange(const v1::UpdateDenylistRequest& request,
+                                             const pb::IndexRecord& index,
+                                             std::span<const uint64_t> stored_ids) {
+  const auto is_stored = [&](uint64_t id) { return std::ranges::binary_search(stored_ids, id); };
+  const auto was_recent = [&](uint64_t id) {
+    return std::ranges::binary_search(index.recent_denied_ids(), id);
+  };
+  DenylistChange change;
+  std::ranges::copy_if(request.allow_ids(), std::back_inserter(change.allowed_ids),
+                       [&](uint64_t id) { return is_stored(id) || was_recent(id); });
+  std::ranges::sort(change.allowed_ids);
+  change.allowed_ids.erase(std::ranges::unique(change.allowed_ids).begin(),
+                           change.allowed_ids.end());
+  change.allows_stored_id = std::ranges::any_of(change.allowed_ids, is_stored);
+  ASSIGN_OR_RETURN(change.recent_ids, UpdateDeniedIds({index.recent_denied_ids().begin(),
+                                                       index.recent_denied_ids().end()},
+                                                      request.deny_ids(), request.allow_ids()));
+  std::erase_if(change.recent_ids, is_stored);
+  change.added_count = std::ranges::count_if(change.recent_ids, std::not_fn(was_recent));
+  return change;
+}
+
 // For a denylist that neither the store nor a reachable node has; `read_status` is the store's
 // error.
 absl::Status CheckMayReplace(const v1::UpdateDenylistRequest& request, const Catalog& catalog,
                              const absl::Status& read_status) {
   if (!absl::IsNotFound(read_status) && !absl::IsDataLoss(read_status)) return read_status;
-  const pb::ObjectRef& ref = catalog.FindIndex(request.index())->denylist();
+  const pb::ObjectRef& ref = GetDenylistObject(*catalog.FindIndex(request.index()));
   const std::string cause =
       absl::StrFormat("no reachable copy of the denylist of %d ids remains (%s)",
                       ref.size() / sizeof(uint64_t), read_status.message());
@@ -94,66 +144,161 @@ absl::Status CheckMayReplace(const v1::UpdateDenylistRequest& request, const Cat
 
 }  // namespace
 
+DenylistUpdater::DenylistUpdater(CatalogLeader& leader, ObjectStore& store)
+    : leader_(leader),
+      store_(store),
+      merge_thread_(std::bind_front(&DenylistUpdater::RunMerges, this)) {}
+
 absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenylistRequest& request,
                                                            const RequestKey& key) {
-  const std::lock_guard lock(GetIndexMutex(request.index()));
+  IndexState& state = GetIndexState(request.index());
+  std::unique_lock object_lock(state.object_mutex, std::defer_lock);
+  while (true) {
+    ASSIGN_OR_RETURN(std::optional<IndexEntry> entry,
+                     TryUpdate(request, key, state, object_lock.owns_lock()));
+    if (entry) return *std::move(entry);
+    object_lock.lock();
+  }
+}
+
+absl::StatusOr<std::optional<IndexEntry>> DenylistUpdater::TryUpdate(
+    const v1::UpdateDenylistRequest& request, const RequestKey& key, IndexState& state,
+    bool may_write_object) {
+  const std::lock_guard lock(state.record_mutex);
   ASSIGN_OR_RETURN(const CatalogRecords records, editor_.ReadIndex(request.index()));
   ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(records, request.index()));
-  const absl::StatusOr<std::string> old_bytes = sync_.ReadDenylist(store_, index->denylist());
-  if (!old_bytes.ok()) {
+  const absl::StatusOr<SharedIds> read_ids = ReadStoredIds(*index, state);
+  if (!read_ids.ok()) {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    RETURN_IF_ERROR(CheckMayReplace(request, catalog, old_bytes.status()));
+    RETURN_IF_ERROR(CheckMayReplace(request, catalog, read_ids.status()));
   }
-  ASSIGN_OR_RETURN(const auto stored_ids,
-                   ParseDeniedIds(old_bytes.ok() ? *old_bytes : std::string_view()));
-  ASSIGN_OR_RETURN(const auto old_ids, UpdateDeniedIds(stored_ids, index->recent_denied_ids(), {}));
-  ASSIGN_OR_RETURN(const auto ids,
-                   UpdateDeniedIds(old_ids, request.deny_ids(), request.allow_ids()));
+  const SharedIds stored_ids = read_ids.value_or(std::make_shared<std::vector<uint64_t>>());
+  ASSIGN_OR_RETURN(DenylistChange change, ComputeChange(request, *index, *stored_ids));
   // An earlier attempt of the request may have held the mutex.
-  ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(index->request_log()));
-  if (is_repeated || (old_bytes.ok() && ids == old_ids)) {
+  ASSIGN_OR_RETURN(const bool is_repeated, editor_.IsRequestRecorded(*index, key));
+  if (is_repeated || (read_ids.ok() && change.added_count == 0 && change.allowed_ids.empty())) {
     return editor_.EditIndexOnce(index->name(), key,
                                  [](pb::IndexRecord&) { return absl::OkStatus(); });
   }
 
-  std::vector<uint64_t> recent_ids;
-  std::ranges::set_difference(ids, stored_ids, std::back_inserter(recent_ids));
-  const bool keeps_object = old_bytes.ok() && ids.size() == stored_ids.size() + recent_ids.size() &&
-                            recent_ids.size() <= kMaxRecentIdCount &&
+  const bool keeps_object = read_ids.ok() && !change.allows_stored_id &&
+                            change.added_count <= kMergedIdCount &&
+                            change.recent_ids.size() <= kMaxRecentIdCount &&
+                            stored_ids->size() + change.recent_ids.size() <= kMaxDenylistSize &&
                             CanHoldRecentIds(*index, editor_.GetWatchedCopy());
-  std::optional<pb::ObjectRef> new_object;
+  std::optional<pb::ObjectRef> object = CopyDenylistObject(*index);
+  std::vector<uint64_t> new_stored_ids;
   if (!keeps_object) {
-    ASSIGN_OR_RETURN(new_object, StageDenylist(*index, ids));
-    recent_ids.clear();
+    if (!may_write_object) return std::nullopt;
+    ASSIGN_OR_RETURN(
+        new_stored_ids,
+        UpdateDeniedIds(*stored_ids, std::exchange(change.recent_ids, {}), change.allowed_ids));
+    ASSIGN_OR_RETURN(object, StageDenylist(*index, new_stored_ids));
   }
-  absl::StatusOr<IndexEntry> entry =
-      editor_.EditIndexOnce(index->name(), key, [&](pb::IndexRecord& record) {
-        if (record.denylist_revision() != index->denylist_revision() ||
-            record.last_dropped_version() != index->last_dropped_version()) {
-          return absl::UnavailableError("the denylist changed during the update");
-        }
-        if (new_object) *record.mutable_denylist() = *new_object;
-        record.mutable_recent_denied_ids()->Assign(recent_ids.begin(), recent_ids.end());
-        record.clear_staged_denylist();
-        record.set_denylist_revision(record.denylist_revision() + 1);
-        record.set_epoch(record.epoch() + 1);
-        return absl::OkStatus();
-      });
-  if (entry.ok() && old_bytes.ok()) {
-    std::vector<uint64_t> allowed_ids(request.allow_ids().begin(), request.allow_ids().end());
-    std::erase_if(allowed_ids,
-                  [&](uint64_t id) { return !std::ranges::binary_search(old_ids, id); });
-    DenylistHistory history = GetHistory(*index);
-    AppendRevision(std::move(allowed_ids), history);
-    const std::lock_guard history_lock(mutex_);
-    histories_[index->name()] = std::move(history);
+  const auto edit = [&](pb::IndexRecord& record) {
+    if (record.denylist_revision() != index->denylist_revision() ||
+        record.last_dropped_version() != index->last_dropped_version()) {
+      return absl::UnavailableError("the denylist changed during the update");
+    }
+    // A merge of this term changes the object only under the mutex, but its write may be late.
+    if (GetDenylistObject(record).key() != GetDenylistObject(*index).key()) {
+      return absl::UnavailableError("the denylist's object changed during the update");
+    }
+    SetDeniedIds(object, change.recent_ids, record);
+    // Unless a merge is running, a staged object is this update's or a former leader's.
+    if (may_write_object || std::unique_lock(state.object_mutex, std::try_to_lock)) {
+      record.clear_staged_denylist();
+    }
+    record.set_denylist_revision(record.denylist_revision() + 1);
+    record.set_epoch(record.epoch() + 1);
+    return absl::OkStatus();
+  };
+  ASSIGN_OR_RETURN(IndexEntry entry, editor_.EditIndexOnce(index->name(), key, edit));
+  if (!keeps_object) state.SetStoredIds(*object, std::move(new_stored_ids));
+  if (!read_ids.ok()) return entry;
+
+  DenylistHistory history = GetHistory(*index);
+  AppendRevision(std::move(change.allowed_ids), history);
+  const std::lock_guard history_lock(mutex_);
+  histories_[index->name()] = std::move(history);
+  if (change.recent_ids.size() > kMergedIdCount &&
+      std::ranges::count(pending_merges_, index->name()) == 0) {
+    pending_merges_.push_back(index->name());
+    merge_requested_.NotifyAll();
   }
   return entry;
 }
 
-std::mutex& DenylistUpdater::GetIndexMutex(const std::string& index) {
+absl::StatusOr<DenylistUpdater::SharedIds> DenylistUpdater::ReadStoredIds(
+    const pb::IndexRecord& index, IndexState& state) {
+  const pb::ObjectRef& ref = GetDenylistObject(index);
+  // The cached ids must not hide the loss of every other copy.
+  if (state.stored_ids == nullptr || state.stored_checksum != ref.checksum() ||
+      (ref.size() != 0 && !IsLoadedOnAnyNode(ref, editor_.GetWatchedCopy()))) {
+    ASSIGN_OR_RETURN(const std::string bytes, sync_.ReadDenylist(store_, ref));
+    ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ParseDeniedIds(bytes));
+    state.SetStoredIds(ref, std::move(ids));
+  }
+  return state.stored_ids;
+}
+
+void DenylistUpdater::RunMerges(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    const auto has_work = [this] { return !pending_merges_.empty(); };
+    if (!merge_requested_.WaitUntil(lock, stop_token, TimePoint::max(), has_work)) continue;
+    const std::string name = std::move(pending_merges_.front());
+    pending_merges_.pop_front();
+    lock.unlock();
+    // The next denial requests another attempt.
+    const absl::Status status = MergeRecentIds(name);
+    if (!status.ok() && SleepUnlessStopped(kMergeRetryInterval, stop_token)) {
+      spdlog::warn("cannot merge the recent denials of index {}: {}", name, status.message());
+    }
+  }
+}
+
+// The denied ids stay the same, and so do the revision and the epoch.
+absl::Status DenylistUpdater::MergeRecentIds(const std::string& name) {
+  IndexState& state = GetIndexState(name);
+  const std::lock_guard object_lock(state.object_mutex);
+  std::unique_lock record_lock(state.record_mutex);
+  ASSIGN_OR_RETURN(const CatalogRecords records, editor_.ReadIndex(name));
+  ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(records, name));
+  const auto& merged_ids = index->recent_denied_ids();
+  if (std::cmp_less_equal(merged_ids.size(), kMergedIdCount)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const SharedIds stored_ids, ReadStoredIds(*index, state));
+  record_lock.unlock();
+
+  ASSIGN_OR_RETURN(std::vector<uint64_t> ids, UpdateDeniedIds(*stored_ids, merged_ids, {}));
+  ASSIGN_OR_RETURN(const pb::ObjectRef object, StageDenylist(*index, ids));
+  const auto replace_object = [&](pb::IndexRecord& record) {
+    record.clear_staged_denylist();
+    // An id may have been allowed meanwhile, or the index dropped.
+    if (record.last_dropped_version() != index->last_dropped_version() ||
+        GetDenylistObject(record).key() != GetDenylistObject(*index).key() ||
+        !std::ranges::includes(record.recent_denied_ids(), merged_ids)) {
+      return absl::OkStatus();
+    }
+    std::vector<uint64_t> recent_ids;
+    std::ranges::set_difference(record.recent_denied_ids(), merged_ids,
+                                std::back_inserter(recent_ids));
+    SetDeniedIds(object, recent_ids, record);
+    return absl::OkStatus();
+  };
+  record_lock.lock();
+  ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(name, replace_object));
+  if (GetDenylistObject(*entry).key() != object.key()) return absl::OkStatus();
+  state.SetStoredIds(object, std::move(ids));
+  record_lock.unlock();
+  RETURN_IF_ERROR(leader_.AcknowledgeChanges());
+  DeleteOldRevisions(*entry);
+  return absl::OkStatus();
+}
+
+DenylistUpdater::IndexState& DenylistUpdater::GetIndexState(const std::string& index) {
   const std::lock_guard lock(mutex_);
-  return index_mutexes_[index];
+  return index_states_[index];
 }
 
 DenylistHistory DenylistUpdater::GetHistory(const pb::IndexRecord& index) {
@@ -205,7 +350,7 @@ absl::Status DenylistUpdater::WaitUntilLoaded(const IndexEntry& staged) {
   lock.unlock();
   const auto is_awaited = [&](const pb::NodeRecord& node) {
     return !straggler_times.contains(node.id()) ||
-           HasLoadedItem(node, staged->denylist().checksum());
+           HasLoadedItem(node, GetDenylistObject(*staged).checksum());
   };
   const auto have_all_loaded = [&](const Catalog& catalog) {
     return has_quorum_loaded(catalog) &&
@@ -238,13 +383,13 @@ absl::Status DenylistUpdater::RepairRevision(const pb::ObjectRef& ref) {
 
 void DenylistUpdater::DeleteOldRevisions(const pb::IndexRecord& index) {
   const std::string first_used_key =
-      index.has_denylist() ? index.denylist().key()
-                           : GetRevisionKey(index.name(), index.denylist_revision(), 0);
+      HasDenylistObject(index) ? GetDenylistObject(index).key()
+                               : GetRevisionKey(index.name(), index.denylist_revision(), 0);
   const absl::Status status = [&] {
     ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store_.List(GetRevisionPrefix(index.name())));
     std::erase_if(objects, [&](const ObjectInfo& object) { return object.key >= first_used_key; });
     // The previous revision stays, for readers that have just obtained its reference.
-    if (index.has_denylist() && !objects.empty()) objects.pop_back();
+    if (HasDenylistObject(index) && !objects.empty()) objects.pop_back();
     for (const ObjectInfo& object : objects) RETURN_IF_ERROR(store_.Delete(object.key));
     return absl::OkStatus();
   }();

@@ -2,9 +2,14 @@
 // only the most recent ones, and a reference to an immutable object in the store with the others.
 #pragma once
 
+#include <deque>
 #include <map>
+#include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
+#include <thread>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -19,8 +24,7 @@ namespace flashvec {
 class DenylistUpdater {
  public:
   // The arguments must outlive the object.
-  DenylistUpdater(CatalogLeader& leader, ObjectStore& store)
-      : editor_(leader.editor()), sync_(leader.sync()), store_(store) {}
+  DenylistUpdater(CatalogLeader& leader, ObjectStore& store);
 
   // Returns the updated record, which is not yet acknowledged. A node refuses queries while it
   // lacks the object of its epoch, so the result is FAILED_PRECONDITION, and nothing is changed,
@@ -39,22 +43,52 @@ class DenylistUpdater {
   void DeleteOldRevisions(const pb::IndexRecord& index);
 
  private:
+  using SharedIds = std::shared_ptr<const std::vector<uint64_t>>;
+
+  struct IndexState {
+    void SetStoredIds(const pb::ObjectRef& ref, std::vector<uint64_t> ids) {
+      stored_checksum = ref.checksum();
+      stored_ids = std::make_shared<std::vector<uint64_t>>(std::move(ids));
+    }
+
+    // Held while an object is written and staged. Acquired before `record_mutex`.
+    std::mutex object_mutex;
+    // Held from a read of the denied ids until their change. Guards the members below.
+    std::mutex record_mutex;
+    // The contents of the object that was last read or written.
+    uint64_t stored_checksum = 0;
+    SharedIds stored_ids;
+  };
+
+  // Returns nullopt, having changed nothing, if the update needs `may_write_object`.
+  absl::StatusOr<std::optional<IndexEntry>> TryUpdate(const v1::UpdateDenylistRequest& request,
+                                                      const RequestKey& key, IndexState& state,
+                                                      bool may_write_object);
+  absl::StatusOr<SharedIds> ReadStoredIds(const pb::IndexRecord& index, IndexState& state);
+  void RunMerges(const std::stop_token& stop_token);
+  absl::Status MergeRecentIds(const std::string& name);
   absl::StatusOr<pb::ObjectRef> StageDenylist(const pb::IndexRecord& index,
                                               std::span<const uint64_t> ids);
-  std::mutex& GetIndexMutex(const std::string& index);
+  IndexState& GetIndexState(const std::string& index);
   absl::Status WaitUntilLoaded(const IndexEntry& staged);
 
-  CatalogEditor& editor_;
-  CatalogSync& sync_;
+  CatalogLeader& leader_;
+  CatalogEditor& editor_ = leader_.editor();
+  CatalogSync& sync_ = leader_.sync();
   ObjectStore& store_;
 
-  // Guards the maps below, and is never held during a wait.
+  // Guards the containers below, and is never held during I/O.
   std::mutex mutex_;
   // By node id: when a wait for the node last timed out.
   std::map<std::string, TimePoint> straggler_times_;
   // These two are by index.
-  std::map<std::string, std::mutex> index_mutexes_;
+  std::map<std::string, IndexState> index_states_;
   std::map<std::string, DenylistHistory> histories_;
+  // Index names.
+  std::deque<std::string> pending_merges_;
+  SteadyConditionVariable merge_requested_;
+
+  std::jthread merge_thread_;
 };
 
 }  // namespace flashvec

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/build_catalog.h"
+#include "catalog/denylist_record.h"
 #include "catalog/records.h"
 #include "control/fleet/background_calls.h"
 #include "control/fleet/build_log.h"
@@ -45,8 +46,11 @@ class EtcdFleetManager final : public FleetManager {
                                           pb::BuildLogEntry build,
                                           uint64_t last_dropped_version) override {
     RETURN_IF_ERROR(ValidateName("index", index));
-    ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
-    RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
+    RETURN_IF_ERROR(leader_.StoreIndex(index).status());
+    if (!editor_.GetWatchedCopy().CheckNodesReadFormat(kFormatVersion).ok()) {
+      ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+      RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
+    }
     const auto reserve = [&](pb::IndexRecord& record) {
       if (!record.build_log().empty() && record.last_dropped_version() != last_dropped_version) {
         return absl::UnavailableError(absl::StrCat("index ", index, " was dropped"));
@@ -57,15 +61,13 @@ class EtcdFleetManager final : public FleetManager {
       return CheckRecordCapacity(record, shard_count);
     };
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, reserve, /*may_create=*/true));
-    RETURN_IF_ERROR(leader_.StoreIndexes().status());
+    RETURN_IF_ERROR(leader_.StoreIndex(index).status());
     return entry->last_reserved_version();
   }
 
   absl::StatusOr<std::optional<pb::ObjectRef>> CheckBuildMayResume(std::string_view index,
                                                                    uint64_t version) override {
-    ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
-    const pb::IndexRecord* record = catalog.FindIndex(index);
-    if (record == nullptr) return std::nullopt;
+    ASSIGN_OR_RETURN(const IndexEntry record, leader_.StoreIndex(index));
     if (record->versions().contains(version)) return GetManifestRef(record->versions().at(version));
     const pb::BuildLogEntry* build = FindBuildLogEntry(*record, version);
     if (build != nullptr && build->state() == pb::BuildLogEntry::STATE_CANCELLED) {
@@ -84,7 +86,7 @@ class EtcdFleetManager final : public FleetManager {
     };
     // A dropped index counts as missing, but keeps its record.
     RETURN_IF_ERROR(editor_.EditIndex(index, count_change, /*may_create=*/true).status());
-    return leader_.StoreIndexes().status();
+    return leader_.StoreIndex(index).status();
   }
 
   absl::Status RecordBuildFailure(std::string_view index, uint64_t version,
@@ -96,7 +98,7 @@ class EtcdFleetManager final : public FleetManager {
     };
     RETURN_IF_ERROR(editor_.EditIndex(index, record_failure, /*may_create=*/true).status());
     // The store may be why the build failed. The nodes receive the record meanwhile.
-    leader_.StoreIndexes().IgnoreError();
+    leader_.StoreIndex(index).IgnoreError();
     return absl::OkStatus();
   }
 
@@ -119,10 +121,10 @@ class EtcdFleetManager final : public FleetManager {
     ASSIGN_OR_RETURN(const CatalogRecords catalog, editor_.ReadIndex(index));
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
     // The caller's read of the object reports the error.
-    denylist_updater_.RepairRevision(record->denylist()).IgnoreError();
+    denylist_updater_.RepairRevision(GetDenylistObject(*record)).IgnoreError();
     return DenylistRevision{
         record->denylist_revision(),
-        record->denylist(),
+        GetDenylistObject(*record),
         {record->recent_denied_ids().begin(), record->recent_denied_ids().end()},
         denylist_updater_.GetHistory(*record)};
   }
@@ -131,9 +133,10 @@ class EtcdFleetManager final : public FleetManager {
     ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
     absl::Status status;
     for (const auto& [name, index] : catalog.indexes) {
-      if (index->has_denylist()) {
-        status.Update(denylist_updater_.RepairRevision(index->denylist()));
-      } else if (index->last_dropped_version() != 0 && !index->has_staged_denylist()) {
+      if (HasDenylistObject(*index)) {
+        status.Update(denylist_updater_.RepairRevision(GetDenylistObject(*index)));
+      } else if (index->last_dropped_version() != 0 && !index->has_staged_denylist() &&
+                 index->recent_denied_ids().empty()) {
         denylist_updater_.DeleteOldRevisions(*index);
       }
     }
@@ -152,12 +155,12 @@ class EtcdFleetManager final : public FleetManager {
       return AddVersion(record, manifest.version(), version);
     };
     RETURN_IF_ERROR(editor_.EditIndex(manifest.index(), add_version).status());
-    return leader_.StoreIndexes().status();
+    return leader_.StoreIndex(manifest.index()).status();
   }
 
   absl::Status PublishAutomatically(const v1::PublishRequest& request,
                                     std::stop_token stop_token) override {
-    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const CatalogRecords catalog, editor_.ReadIndex(request.index()));
     ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
     // A store error must not become the result of a publication that an earlier call has started.
     const auto version = index->versions().find(request.version());
@@ -312,6 +315,7 @@ class EtcdFleetManager final : public FleetManager {
                        return absl::OkStatus();
                      }));
     ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
+    // A repeated request can find a new index, whose first object may be staged.
     if (entry->recent_denied_ids().empty()) DeleteOldDenylists(entry);
     return info;
   }
@@ -324,7 +328,7 @@ class EtcdFleetManager final : public FleetManager {
                        return denylist_updater_.UpdateDenylist(request, key);
                      }));
     ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
-    DeleteOldDenylists(entry);
+    if (HasDenylistObject(*entry) && entry->recent_denied_ids().empty()) DeleteOldDenylists(entry);
     return info;
   }
 
@@ -342,7 +346,7 @@ class EtcdFleetManager final : public FleetManager {
                                         absl::FunctionRef<absl::StatusOr<IndexEntry>()> commit) {
     ASSIGN_OR_RETURN(CatalogRecords catalog, editor_.ReadIndex(index));
     ASSIGN_OR_RETURN(const bool is_repeated,
-                     request.IsRecorded(catalog.indexes[std::string(index)]->request_log()));
+                     editor_.IsRequestRecorded(*catalog.indexes[std::string(index)], request));
     if (is_repeated) {
       return editor_.EditIndex(
           index, [](pb::IndexRecord&) { return absl::OkStatus(); }, /*may_create=*/true);

@@ -34,6 +34,7 @@ class RequestKey {
         request_hash_(HashBytes(request.SerializeAsString(), HashBytes(type_name_))) {}
 
   const std::string& type_name() const { return type_name_; }
+  const std::string& request_id() const { return request_id_; }
 
   // Returns INVALID_ARGUMENT if the id is too long, or if `log` has it for another request.
   absl::StatusOr<bool> IsRecorded(const pb::RequestLog& log) const;

@@ -13,6 +13,7 @@ namespace flashvec {
 namespace {
 
 constexpr std::chrono::seconds kRetryInterval(1);
+constexpr std::chrono::minutes kMaxRepairDelay(1);
 
 }  // namespace
 
@@ -35,14 +36,22 @@ StoreMirror::StoreMirror(CatalogSync& sync, ObjectStore& store)
 absl::Status StoreMirror::MirrorNextChange(const std::stop_token& stop_token) {
   CatalogVersion version;
   if (stored_version_) {
-    const auto has_changed = [this](const CatalogReplica& replica, LeaseTime) {
-      return replica.is_established() && replica.version() != stored_version_;
+    const uint64_t stored_digest = SharedVersion::Create(*stored_version_).digest;
+    const auto has_changed = [&](const CatalogReplica& replica, LeaseTime) {
+      return replica.is_established() && replica.shared_version().digest != stored_digest;
     };
-    if (!sync_.WaitUntil(has_changed, kRetryInterval, stop_token)) return absl::OkStatus();
+    const bool is_idle = !sync_.WaitUntil(has_changed, kRetryInterval, stop_token);
+    if (is_idle && (!repair_time_ || stop_token.stop_requested())) return absl::OkStatus();
     if (cluster_id_ == 0) RETURN_IF_ERROR(ClaimStore());
     const CatalogRecords records = sync_.GetRecords();
     version = GetCatalogVersion(records);
-    RETURN_IF_ERROR(WriteStoredCatalog(store_, records, *stored_version_));
+    if (is_idle || Clock::now() >= repair_time_.value_or(TimePoint::max())) {
+      RETURN_IF_ERROR(RepairStoredCatalog(store_, records, *stored_version_));
+      repair_time_.reset();
+    } else {
+      RETURN_IF_ERROR(WriteStoredCatalog(store_, records, *stored_version_));
+      if (!repair_time_) repair_time_ = Clock::now() + kMaxRepairDelay;
+    }
   } else {
     if (store_.required_cluster_id() == 0 &&
         sync_.Read(

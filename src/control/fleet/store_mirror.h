@@ -38,6 +38,9 @@ class StoreMirror {
   ObjectStore& store_;
 
   std::atomic<uint64_t> cluster_id_ = 0;
+  // Only for the thread. A search for lost objects takes time in the number of indexes, so it
+  // follows the changes once they pause, or at this time.
+  std::optional<TimePoint> repair_time_;
 
   std::mutex mutex_;
   SteadyConditionVariable version_stored_;

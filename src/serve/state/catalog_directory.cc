@@ -92,12 +92,9 @@ absl::Status CatalogDirectory::WriteDenylist(std::string_view bytes) const {
   return WriteDurableFile(GetDenylistPath(HashBytes(bytes)), bytes);
 }
 
-void CatalogDirectory::DeleteUnusedDenylists(const CatalogRecords& records) const {
+void CatalogDirectory::DeleteDenylistsExcept(const std::set<uint64_t>& checksums) const {
   std::set<fs::path> used_paths;
-  for (const auto& [name, index] : records.indexes) {
-    used_paths.insert(GetDenylistPath(index->denylist().checksum()));
-    used_paths.insert(GetDenylistPath(index->staged_denylist().checksum()));
-  }
+  for (const uint64_t checksum : checksums) used_paths.insert(GetDenylistPath(checksum));
   DeleteFiles(path_, kDenylistExtension, used_paths);
 }
 

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -31,8 +32,8 @@ class CatalogDirectory {
 
   std::optional<std::string> ReadDenylist(uint64_t checksum) const;
   absl::Status WriteDenylist(std::string_view bytes) const;
-  // Deletes the denylists to which `records` does not refer.
-  void DeleteUnusedDenylists(const CatalogRecords& records) const;
+  // Lists the whole directory, which also has files for each shard.
+  void DeleteDenylistsExcept(const std::set<uint64_t>& checksums) const;
 
  private:
   std::filesystem::path GetDenylistPath(uint64_t checksum) const;

@@ -1,11 +1,13 @@
 #include "serve/state/node_catalog.h"
 
 #include <functional>
+#include <set>
 #include <utility>
 
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/denylist_record.h"
 #include "catalog/records.h"
 #include "catalog/replication/process_location.h"
 #include "serve/state/retry_state.h"
@@ -26,6 +28,14 @@ CatalogReplica CreateReplica(const pb::NodeRecord& identity, const CatalogDirect
   };
   return {identity.id(), identity.incarnation(), directory.ReadRecords(), GetLeaseTime(),
           ProcessSuccession(identity, directory.ReadProcess(), has_stopped)};
+}
+
+std::set<uint64_t> ListDenylistChecksums(const CatalogRecords& records) {
+  std::set<uint64_t> checksums;
+  for (const auto& [name, index] : records.indexes) {
+    checksums.insert({GetDenylistObject(*index).checksum(), index->staged_denylist().checksum()});
+  }
+  return checksums;
 }
 
 }  // namespace
@@ -155,6 +165,7 @@ void NodeCatalog::SaveProcess(pb::NodeRecord& saved_process, bool has_stopped) {
 
 void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
   CatalogVersion saved_version;
+  std::set<uint64_t> kept_checksums;
   pb::NodeRecord saved_process;
   RetryState retry;
   while (install_signal_.WaitForNotification(kRetryInterval, stop_token)) {
@@ -163,7 +174,10 @@ void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
     const CatalogRecords records = installed_.records;
     lock.unlock();
     if (CoversVersion(saved_version, GetCatalogVersion(records))) continue;
-    directory_.DeleteUnusedDenylists(GetSnapshot().records);
+    const std::set<uint64_t> checksums = ListDenylistChecksums(GetSnapshot().records);
+    if (std::exchange(kept_checksums, checksums) != checksums) {
+      directory_.DeleteDenylistsExcept(checksums);
+    }
     retry.RecordAttempt(AddContext(directory_.WriteRecords(records), "cannot save the catalog"),
                         Clock::now());
     lock.lock();

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "catalog/denylist_record.h"
 #include "catalog/records.h"
 #include "catalog/replication/catalog_version.h"
 
@@ -77,9 +78,10 @@ struct ViewBuilder {
                    .denylist_revision = index.denylist_revision(),
                    .has_writes = index.has_writes(),
                    .min_revision = index.min_revision()};
-    const auto stored_denylist =
-        index.has_denylist() ? state.denylists.at(index.denylist().checksum()).value : nullptr;
-    if (stored_denylist != nullptr || !index.has_denylist()) {
+    const auto stored_denylist = HasDenylistObject(index)
+                                     ? state.denylists.at(GetDenylistObject(index).checksum()).value
+                                     : nullptr;
+    if (stored_denylist != nullptr || !HasDenylistObject(index)) {
       view.denylist = std::make_shared<const Denylist>(stored_denylist, index.recent_denied_ids());
     }
     for (const auto& [model_tag, tag] : index.tags()) {
@@ -117,7 +119,7 @@ struct ViewBuilder {
             node == &local_record ? !node->is_withdrawn() : catalog.IsNodeAvailable(node_id);
         // A node without the current denylist refuses the index's queries.
         const bool has_denylist =
-            !index.has_denylist() || HasLoadedItem(*node, index.denylist().checksum());
+            !HasDenylistObject(index) || HasLoadedItem(*node, GetDenylistObject(index).checksum());
         const bool is_preferred =
             is_loaded && has_denylist && is_available && !IsShardDegraded(*node, shard_id);
         (is_preferred ? route.replicas : route.fallback_replicas)
@@ -155,7 +157,7 @@ Catalog MergeCatalogs(const Catalog& previous, Catalog update, const CatalogReco
 std::vector<pb::ObjectRef> ListRequiredDenylists(const Catalog& catalog) {
   std::vector<pb::ObjectRef> refs;
   for (const auto& [name, index] : catalog.indexes) {
-    if (index->has_denylist()) refs.push_back(index->denylist());
+    if (HasDenylistObject(*index)) refs.push_back(GetDenylistObject(*index));
     if (index->has_staged_denylist()) refs.push_back(index->staged_denylist());
   }
   return refs;

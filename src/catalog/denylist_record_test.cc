@@ -1,0 +1,51 @@
+#include "catalog/denylist_record.h"
+
+#include <vector>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "catalog/record_migration.h"
+
+namespace flashvec {
+namespace {
+
+const std::vector<uint64_t> kRecentIds = {3, 5};
+
+pb::ObjectRef CreateObject(uint64_t checksum) {
+  pb::ObjectRef object;
+  object.set_key("catalog/denylists/items/" + std::to_string(checksum));
+  object.set_size(80);
+  object.set_checksum(checksum);
+  return object;
+}
+
+TEST(DenylistRecordTest, AnEarlierReleaseFindsEitherEveryIdOrNoObject) {
+  const pb::ObjectRef object = CreateObject(1);
+  pb::IndexRecord index;
+  SetDeniedIds(object, {}, index);
+  EXPECT_EQ(index.denylist().key(), object.key());
+
+  for (const auto& base : {std::optional(object), std::optional<pb::ObjectRef>()}) {
+    SetDeniedIds(base, kRecentIds, index);
+    MigrateIndexRecord(index);
+    EXPECT_GT(index.denylist().size(), 0);
+    EXPECT_NE(index.denylist().checksum(), object.checksum());
+    EXPECT_LT(index.denylist().key(), "catalog/denylists/");
+    EXPECT_EQ(HasDenylistObject(index), base.has_value());
+    EXPECT_EQ(GetDenylistObject(index).size(), base ? base->size() : 0);
+    EXPECT_THAT(index.recent_denied_ids(), ::testing::ElementsAreArray(kRecentIds));
+  }
+}
+
+TEST(DenylistRecordTest, AReplacementByAnEarlierReleaseRemovesTheRecentIds) {
+  pb::IndexRecord index;
+  SetDeniedIds(CreateObject(1), kRecentIds, index);
+  *index.mutable_denylist() = CreateObject(2);
+  MigrateIndexRecord(index);
+  EXPECT_EQ(GetDenylistObject(index).checksum(), 2);
+  EXPECT_THAT(index.recent_denied_ids(), ::testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace flashvec
