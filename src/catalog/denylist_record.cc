@@ -1,5 +1,7 @@
 #include "catalog/denylist_record.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include "util/hash.h"
 
 namespace flashvec {
@@ -23,6 +25,10 @@ const pb::ObjectRef& GetDenylistObject(const pb::IndexRecord& index) {
   return HasPlaceholder(index) ? index.base_denylist() : index.denylist();
 }
 
+std::optional<pb::ObjectRef> CopyDenylistObject(const pb::IndexRecord& index) {
+  return HasDenylistObject(index) ? std::optional(GetDenylistObject(index)) : std::nullopt;
+}
+
 void SetDeniedIds(const std::optional<pb::ObjectRef>& object, std::span<const uint64_t> recent_ids,
                   pb::IndexRecord& index) {
   index.clear_denylist();
@@ -35,6 +41,45 @@ void SetDeniedIds(const std::optional<pb::ObjectRef>& object, std::span<const ui
   placeholder.set_key(kPlaceholderKey);
   placeholder.set_size(index.base_denylist().size() + recent_ids.size_bytes());
   placeholder.set_checksum(HashBytes(kPlaceholderKey));
+}
+
+bool DiffersOnlyInRecentDenials(const pb::IndexRecord& earlier, const pb::IndexRecord& later) {
+  if (GetDenylistObject(earlier).key() != GetDenylistObject(later).key()) return false;
+  pb::IndexRecord expected = earlier;
+  CopyRecentDenials(earlier, later, expected);
+  pb::IndexRecord actual = later;
+  // Both are equal now, and most of the record.
+  expected.mutable_request_log()->clear_entries();
+  actual.mutable_request_log()->clear_entries();
+  return google::protobuf::util::MessageDifferencer::Equals(expected, actual);
+}
+
+std::optional<std::vector<const pb::IndexRecord*>> ListRecentDenials(const CatalogRecords& earlier,
+                                                                     const CatalogRecords& later) {
+  if (earlier.cluster.record != later.cluster.record ||
+      earlier.indexes.size() != later.indexes.size()) {
+    return std::nullopt;
+  }
+  std::vector<const pb::IndexRecord*> changed_indexes;
+  auto earlier_entry = earlier.indexes.begin();
+  for (const auto& [name, index] : later.indexes) {
+    const CatalogEntry<pb::IndexRecord>& earlier_index = earlier_entry++->second;
+    if (earlier_index.record == index.record) continue;
+    if (!DiffersOnlyInRecentDenials(*earlier_index, *index)) return std::nullopt;
+    changed_indexes.push_back(index.record.get());
+  }
+  return changed_indexes;
+}
+
+void CopyRecentDenials(const pb::IndexRecord& earlier, const pb::IndexRecord& later,
+                       pb::IndexRecord& index) {
+  SetDeniedIds(CopyDenylistObject(later), later.recent_denied_ids(), index);
+  index.set_term(later.term());
+  index.set_change_count(later.change_count());
+  // Each denial raises both by one. Any other change of the epoch is a further difference.
+  index.set_epoch(index.epoch() + later.denylist_revision() - earlier.denylist_revision());
+  index.set_denylist_revision(later.denylist_revision());
+  *index.mutable_request_log()->mutable_entries() = later.request_log().entries();
 }
 
 void ClearReplacedDeniedIds(pb::IndexRecord& index) {

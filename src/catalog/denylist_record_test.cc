@@ -47,5 +47,25 @@ TEST(DenylistRecordTest, AReplacementByAnEarlierReleaseRemovesTheRecentIds) {
   EXPECT_THAT(index.recent_denied_ids(), ::testing::IsEmpty());
 }
 
+TEST(DenylistRecordTest, OnlyADenialThatKeepsTheObjectIsRepeatedInAnotherSuccessor) {
+  pb::IndexRecord earlier;
+  SetDeniedIds(CreateObject(1), {}, earlier);
+  pb::IndexRecord denied = earlier;
+  SetDeniedIds(CreateObject(1), kRecentIds, denied);
+  denied.set_epoch(1);
+  denied.set_denylist_revision(1);
+  EXPECT_TRUE(DiffersOnlyInRecentDenials(earlier, denied));
+
+  pb::IndexRecord published = earlier;
+  (*published.mutable_tags())[""].set_current_version(1);
+  published.set_epoch(1);
+  CopyRecentDenials(earlier, denied, published);
+  EXPECT_EQ(published.epoch(), 2);
+  EXPECT_THAT(published.recent_denied_ids(), ::testing::ElementsAreArray(kRecentIds));
+  EXPECT_FALSE(DiffersOnlyInRecentDenials(earlier, published));
+  SetDeniedIds(CreateObject(2), kRecentIds, denied);
+  EXPECT_FALSE(DiffersOnlyInRecentDenials(earlier, denied));
+}
+
 }  // namespace
 }  // namespace flashvec

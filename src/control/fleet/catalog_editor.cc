@@ -61,7 +61,8 @@ CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence, CatalogSync& s
       watcher_(WatchCatalog(etcd, std::bind_front(&CatalogEditor::AcceptWatchedCatalog, this))) {}
 
 void CatalogEditor::AcceptWatchedCatalog(const Catalog& catalog) {
-  if (!CheckForRegression(GetWatchedCopy(), catalog).ok()) return;
+  // Only this thread writes the records of `catalog_`.
+  if (!CheckForRegression(catalog_, catalog).ok()) return;
   MergeIntoReplica(catalog);
   sync_.SetPeers(catalog);
   const std::lock_guard lock(mutex_);

@@ -76,10 +76,6 @@ bool IsLoadedOnAnyNode(const pb::ObjectRef& ref, const Catalog& catalog) {
   });
 }
 
-std::optional<pb::ObjectRef> CopyDenylistObject(const pb::IndexRecord& index) {
-  return HasDenylistObject(index) ? std::optional(GetDenylistObject(index)) : std::nullopt;
-}
-
 // The effect of a request on the denylist of an index.
 struct DenylistChange {
   // Afterwards: the denied ids that the object lacks, ascending.
@@ -167,6 +163,7 @@ absl::StatusOr<std::optional<IndexEntry>> DenylistUpdater::TryUpdate(
   const std::lock_guard lock(state.record_mutex);
   ASSIGN_OR_RETURN(const CatalogRecords records, editor_.ReadIndex(request.index()));
   ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(records, request.index()));
+  if (request.replace_lost_denylist()) state.stored_ids = nullptr;
   const absl::StatusOr<SharedIds> read_ids = ReadStoredIds(*index, state);
   if (!read_ids.ok()) {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());

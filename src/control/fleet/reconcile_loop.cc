@@ -6,6 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/denylist_record.h"
 #include "util/periodic_thread.h"
 #include "util/status_macros.h"
 
@@ -30,6 +31,13 @@ void LogChanges(const pb::IndexRecord& old_index, const pb::IndexRecord& index) 
   }
 }
 
+bool HasOnlyRecentDenials(const Catalog& earlier, const Catalog& later) {
+  const auto get_record = [](const auto& node) { return node.second.record.get(); };
+  return std::ranges::equal(earlier.nodes, later.nodes, {}, get_record, get_record) &&
+         earlier.leased_nodes == later.leased_nodes && earlier.silent_nodes == later.silent_nodes &&
+         ListRecentDenials(earlier, later).has_value();
+}
+
 }  // namespace
 
 ReconcileLoop::ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, CatalogLeader& leader)
@@ -47,14 +55,18 @@ ReconcileLoop::ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, Cata
 
 absl::Status ReconcileLoop::ReconcileNextChange(const std::stop_token& stop_token) {
   const auto has_changed = [&](const Catalog& copy) {
-    return copy.revision != reconciled_revision_;
+    return copy.revision != reconciled_catalog_.revision;
   };
   editor_.WaitUntil(has_changed, next_sample_time_, stop_token).IgnoreError();
   ASSIGN_OR_RETURN(const Catalog catalog, editor_.WaitUntil([](const Catalog&) { return true; },
                                                             TimePoint::max(), stop_token));
-  reconciled_revision_ = catalog.revision;
+  const Catalog previous = std::exchange(reconciled_catalog_, catalog);
 
   const TimePoint now = Clock::now();
+  if (is_pass_complete_ && now < next_sample_time_ && HasOnlyRecentDenials(previous, catalog)) {
+    return absl::OkStatus();
+  }
+  is_pass_complete_ = false;
   if (now >= next_sample_time_) RETURN_IF_ERROR(SampleLoad(now));
   return ReconcileCatalog(catalog, now);
 }
@@ -72,16 +84,31 @@ absl::Status ReconcileLoop::ReconcileCatalog(Catalog catalog, TimePoint now) {
     }
     indexes = reconciler_.ReconcileIndexes(catalog, now, probed.status());
   }
-  for (pb::IndexRecord& index : indexes) {
+  for (const pb::IndexRecord& index : indexes) {
     const CatalogEntry<pb::IndexRecord>& entry = catalog.indexes.at(index.name());
-    const auto written = editor_.WriteIndex(entry, std::move(index));
+    const auto written = WriteIndex(entry, index);
     // The watcher will deliver the conflicting change. The remaining records may count on space
     // that this write would have freed.
-    if (absl::IsAborted(written.status())) break;
+    if (absl::IsAborted(written.status())) return absl::OkStatus();
     RETURN_IF_ERROR(written.status());
     LogChanges(*entry, **written);
   }
+  is_pass_complete_ = true;
   return absl::OkStatus();
+}
+
+// A pass can take longer than the time between two denials, which must not starve a publication.
+absl::StatusOr<IndexEntry> ReconcileLoop::WriteIndex(const IndexEntry& entry,
+                                                     const pb::IndexRecord& index) {
+  absl::StatusOr<IndexEntry> written = editor_.WriteIndex(entry, index);
+  if (!absl::IsAborted(written.status())) return written;
+  const auto add_denials = [&](pb::IndexRecord& record) {
+    if (!DiffersOnlyInRecentDenials(*entry, record)) return written.status();
+    const pb::IndexRecord latest = std::exchange(record, index);
+    CopyRecentDenials(*entry, latest, record);
+    return absl::OkStatus();
+  };
+  return editor_.EditIndex(index.name(), add_denials, /*may_create=*/true);
 }
 
 absl::Status ReconcileLoop::SampleLoad(TimePoint now) {

@@ -19,13 +19,17 @@ class ReconcileLoop {
  private:
   absl::Status ReconcileNextChange(const std::stop_token& stop_token);
   absl::Status ReconcileCatalog(Catalog catalog, TimePoint now);
+  // Like CatalogEditor::WriteIndex, but denials since `entry` are no conflict.
+  absl::StatusOr<IndexEntry> WriteIndex(const IndexEntry& entry, const pb::IndexRecord& index);
   absl::Status SampleLoad(TimePoint now);
 
   EtcdClient& etcd_;
   CatalogLeader& leader_;
   CatalogEditor& editor_ = leader_.editor();
   Reconciler reconciler_;
-  EtcdRevision reconciled_revision_ = 0;
+  // The input of the last pass, and whether that pass has written all of its changes.
+  Catalog reconciled_catalog_;
+  bool is_pass_complete_ = false;
   TimePoint next_sample_time_;
   std::jthread thread_;
 };

@@ -9,9 +9,9 @@
 #include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
-#include "catalog/replication/catalog_version.h"
 #include "storage/objects/durable_file_writer.h"
 #include "util/hash.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -19,6 +19,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kRecordsName[] = "catalog";
+constexpr char kChangesName[] = "catalog-changes";
+// With fewer, the whole catalog is written again.
+constexpr size_t kMinRecordsPerChange = 32;
 constexpr char kProcessName[] = "process";
 constexpr char kDenylistExtension[] = ".denylist";
 constexpr size_t kChecksumLength = 16;
@@ -67,11 +70,31 @@ CatalogDirectory::CatalogDirectory(fs::path path) : path_(std::move(path)) {
 std::optional<CatalogRecords> CatalogDirectory::ReadRecords() const {
   const auto records = ReadMessage<pb::CatalogRecords>(path_ / kRecordsName);
   if (!records) return std::nullopt;
-  return DecodeRecords(*records);
+  CatalogRecords result = DecodeRecords(*records);
+  if (std::error_code ignored; !fs::exists(path_ / kChangesName, ignored)) return result;
+  const auto message = ReadMessage<pb::CatalogRecords>(path_ / kChangesName);
+  if (!message) return std::nullopt;
+  const CatalogRecords changes = DecodeRecords(*message);
+  if (GetClusterId(changes) == GetClusterId(result)) MergeRecords(changes, result);
+  return result;
 }
 
-absl::Status CatalogDirectory::WriteRecords(const CatalogRecords& records) const {
-  return WriteMessage(path_ / kRecordsName, EncodeRecords(records));
+absl::Status CatalogDirectory::WriteRecords(const CatalogRecords& records,
+                                            CatalogVersion& base_version) const {
+  if (!base_version.empty() && GetClusterId(records) != 0) {
+    const pb::CatalogRecords changes = EncodeRecords(records, base_version);
+    if (!changes.has_cluster() &&
+        changes.indexes_size() * kMinRecordsPerChange <= records.indexes.size()) {
+      return WriteMessage(path_ / kChangesName, changes);
+    }
+  }
+  base_version.clear();
+  RETURN_IF_ERROR(WriteMessage(path_ / kRecordsName, EncodeRecords(records)));
+  base_version = GetCatalogVersion(records);
+  // If the file remains, it has only older records.
+  std::error_code ignored;
+  fs::remove(path_ / kChangesName, ignored);
+  return absl::OkStatus();
 }
 
 std::optional<pb::NodeRecord> CatalogDirectory::ReadProcess() const {

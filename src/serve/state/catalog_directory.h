@@ -1,6 +1,7 @@
 // A node's durable copy of the catalog, in its state directory:
 //
 //   catalog             16 hexadecimal digits of the checksum of the rest, then pb::CatalogRecords
+//   catalog-changes     the same with the few records that are newer, if there are many indexes
 //   process             the same with the pb::NodeRecord of the last process that ran here
 //   CHECKSUM.denylist   a denylist object
 #pragma once
@@ -14,7 +15,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "catalog/catalog.h"
+#include "catalog/replication/catalog_version.h"
 
 namespace flashvec {
 
@@ -25,7 +26,8 @@ class CatalogDirectory {
   explicit CatalogDirectory(std::filesystem::path path);
 
   std::optional<CatalogRecords> ReadRecords() const;
-  absl::Status WriteRecords(const CatalogRecords& records) const;
+  // `base_version` is empty for the first call of a process, and must then be left to this method.
+  absl::Status WriteRecords(const CatalogRecords& records, CatalogVersion& base_version) const;
 
   std::optional<pb::NodeRecord> ReadProcess() const;
   absl::Status WriteProcess(const pb::NodeRecord& process) const;

@@ -165,6 +165,7 @@ void NodeCatalog::SaveProcess(pb::NodeRecord& saved_process, bool has_stopped) {
 
 void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
   CatalogVersion saved_version;
+  CatalogVersion base_version;
   std::set<uint64_t> kept_checksums;
   pb::NodeRecord saved_process;
   RetryState retry;
@@ -178,8 +179,8 @@ void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
     if (std::exchange(kept_checksums, checksums) != checksums) {
       directory_.DeleteDenylistsExcept(checksums);
     }
-    retry.RecordAttempt(AddContext(directory_.WriteRecords(records), "cannot save the catalog"),
-                        Clock::now());
+    const absl::Status status = directory_.WriteRecords(records, base_version);
+    retry.RecordAttempt(AddContext(status, "cannot save the catalog"), Clock::now());
     lock.lock();
     // Each attempt names another temporary file, which must not change the node record.
     if (save_status_.ok() != retry.error.ok()) {

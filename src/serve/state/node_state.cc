@@ -16,6 +16,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/catalog.h"
+#include "catalog/denylist_record.h"
 #include "catalog/replication/process_location.h"
 #include "index/id_index/id_pages.h"
 #include "serve/state/delta_assignment.h"
@@ -41,6 +42,8 @@ constexpr std::chrono::seconds kCapacitySampleInterval(1);
 constexpr double kMinCapacityChange = 1.0 / 16;
 constexpr std::chrono::milliseconds kViewReleaseInterval(100);
 constexpr std::chrono::milliseconds kLeasePollInterval(50);
+constexpr int kRefreshIntervalFactor = 10;
+constexpr std::chrono::milliseconds kMaxRefreshDelay(500);
 constexpr absl::Duration kWithdrawalTimeout = absl::Seconds(2);
 // Other nodes learn of a withdrawal at about the same time as this one; this covers the spread.
 constexpr std::chrono::milliseconds kWithdrawalMargin(200);
@@ -104,9 +107,7 @@ class CatalogNodeState final : public NodeState {
                                change_signal_.Notify();
                              }
                            }),
-        refresh_thread_([this](const std::stop_token& stop_token) {
-          while (change_signal_.WaitForNotification(std::chrono::hours(1), stop_token)) Refresh();
-        }) {}
+        refresh_thread_([this](const std::stop_token& stop_token) { RunRefreshes(stop_token); }) {}
 
   std::shared_ptr<const ServingView> GetView() const override {
     const std::lock_guard lock(mutex_);
@@ -197,6 +198,42 @@ class CatalogNodeState final : public NodeState {
     change_signal_.Notify();
   }
 
+  // Refresh takes time in the number of indexes, so during a series of denials it is deferred to
+  // use only a small share of the time.
+  void RunRefreshes(const std::stop_token& stop_token) {
+    TimePoint denial_time = TimePoint::min();
+    TimePoint next_refresh_time;
+    Duration timeout = std::chrono::hours(1);
+    while (change_signal_.WaitForNotification(timeout, stop_token)) {
+      const std::optional<size_t> index_count = InstallRecentDenials();
+      const TimePoint now = Clock::now();
+      if (index_count.value_or(0) > 0) denial_time = now;
+      timeout = next_refresh_time - now;
+      if (index_count && now < std::min(next_refresh_time, denial_time + kMaxRefreshDelay))
+        continue;
+      Refresh();
+      next_refresh_time =
+          now + std::min<Duration>(kRefreshIntervalFactor * (Clock::now() - now), kMaxRefreshDelay);
+      timeout = std::chrono::hours(1);
+    }
+  }
+
+  // Returns the number of changed indexes, or nullopt if the records have any other change.
+  std::optional<size_t> InstallRecentDenials() {
+    const std::shared_ptr<const ServingView> previous = GetView();
+    if (!previous->has_catalog) return std::nullopt;
+    NodeCatalog::Snapshot snapshot = node_catalog_.GetSnapshot();
+    const auto indexes = ListRecentDenials(catalog_, snapshot.records);
+    if (!indexes) return std::nullopt;
+    if (indexes->empty()) return 0;
+    ServingView view = ApplyRecentDenials(*previous, *indexes, denylists_);
+    view.lease = snapshot.lease;
+    InstallView(std::move(view));
+    node_catalog_.MarkInstalled(snapshot);
+    catalog_.indexes = std::move(snapshot.records.indexes);
+    return indexes->size();
+  }
+
   void Refresh() {
     std::unique_lock lock(mutex_);
     const std::shared_ptr<const Catalog> update = latest_catalog_;
@@ -209,6 +246,7 @@ class CatalogNodeState final : public NodeState {
     absl::Status catalog_status = snapshot.establishment_status;
     if (catalog_status.ok()) {
       const LoadedState state = UpdateLoaders();
+      denylists_ = state.denylists;
       RecordLoadedState(state, options_.unload_grace_period + kPersistentFailureMargin, record);
       // Node records arrive only through etcd, and the other records also from peers.
       const bool is_watch_behind = GetCatalogVersion(*update) != GetCatalogVersion(catalog_);
@@ -336,6 +374,8 @@ class CatalogNodeState final : public NodeState {
 
   // Used only by `refresh_thread_`.
   Catalog catalog_;
+  // Those of the last view.
+  ObjectLoader<Denylist>::Entries denylists_;
   absl::Status catalog_status_;
   absl::Status id_status_;
   // Used only by `watcher_`.

@@ -28,6 +28,17 @@ bool IsEarlierRecord(const pb::NodeRecord& record, const pb::NodeRecord& other) 
   return HasReplaced(other, record) && !HasReplaced(record, other);
 }
 
+void SetDenylist(const pb::IndexRecord& index, const ObjectLoader<Denylist>::Entries& denylists,
+                 IndexView& view) {
+  view.epoch = index.epoch();
+  view.denylist_revision = index.denylist_revision();
+  const auto stored_denylist =
+      HasDenylistObject(index) ? denylists.at(GetDenylistObject(index).checksum()).value : nullptr;
+  if (stored_denylist != nullptr || !HasDenylistObject(index)) {
+    view.denylist = std::make_shared<const Denylist>(stored_denylist, index.recent_denied_ids());
+  }
+}
+
 struct ViewBuilder {
   ServingView Build(const ServingView& previous) {
     ServingView view{.generation = previous.generation + 1, .has_catalog = true};
@@ -74,16 +85,9 @@ struct ViewBuilder {
 
   IndexView BuildIndex(const pb::IndexRecord& index) const {
     IndexView view{.name = index.name(),
-                   .epoch = index.epoch(),
-                   .denylist_revision = index.denylist_revision(),
                    .has_writes = index.has_writes(),
                    .min_revision = index.min_revision()};
-    const auto stored_denylist = HasDenylistObject(index)
-                                     ? state.denylists.at(GetDenylistObject(index).checksum()).value
-                                     : nullptr;
-    if (stored_denylist != nullptr || !HasDenylistObject(index)) {
-      view.denylist = std::make_shared<const Denylist>(stored_denylist, index.recent_denied_ids());
-    }
+    SetDenylist(index, state.denylists, view);
     for (const auto& [model_tag, tag] : index.tags()) {
       if (tag.current_version() != 0) view.current_versions[model_tag] = tag.current_version();
       const uint64_t standby_version = tag.is_rolled_back() ? 0 : tag.previous_version();
@@ -230,6 +234,15 @@ void RecordLoadedState(const LoadedState& state, Duration persistent_failure_tim
     if (status.is_degraded) record.add_degraded_shards(shard_id);
   }
   std::ranges::sort(*record.mutable_loaded_items());
+}
+
+ServingView ApplyRecentDenials(ServingView view, std::span<const pb::IndexRecord* const> indexes,
+                               const ObjectLoader<Denylist>::Entries& denylists) {
+  ++view.generation;
+  for (const pb::IndexRecord* index : indexes) {
+    if (!IsDropped(*index)) SetDenylist(*index, denylists, view.indexes.at(index->name()));
+  }
+  return view;
 }
 
 ServingView BuildView(const ServingView& previous, const Catalog& catalog, const LoadedState& state,

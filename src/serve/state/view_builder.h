@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -42,6 +43,10 @@ ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view nod
 // persistent if it has lasted for `persistent_failure_time`.
 void RecordLoadedState(const LoadedState& state, Duration persistent_failure_time,
                        pb::NodeRecord& record);
+
+// Updates `view`, which was built with `denylists`, for the result of ListRecentDenials.
+ServingView ApplyRecentDenials(ServingView view, std::span<const pb::IndexRecord* const> indexes,
+                               const ObjectLoader<Denylist>::Entries& denylists);
 
 // `local_record` is this node's latest record, which `catalog` may not have yet. `previous` gives
 // the generation and the member indices, and must have this node as kLocalMember. With
