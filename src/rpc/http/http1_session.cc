@@ -94,7 +94,7 @@ class Http1Session final : public HttpSession {
         .method = request.method_string(),
         .target = request.target(),
         .roles = connection_.Authenticate(token),
-        .is_from_web_page = token.empty() && request.count(http::field::origin) > 0,
+        .is_from_web_page = token.empty() && request.contains(http::field::origin),
         .content_length = parser_->content_length().value_or(0)};
     keeps_alive_ = headers.roles.ok() && request.keep_alive();
     const auto call = call_ = std::make_shared<HttpCall>(
