@@ -133,3 +133,13 @@ def test_written_rows_of_another_covariance_keep_the_target(cluster, metric, opt
     cluster.connect().delete(index, [2**40])
     rebuild_index(cluster, index)
     assert measure_written_recall(cluster, index, metric, vectors, 10_000, queries[:1000]) >= 0.9
+
+
+def test_inner_product_rows_with_an_offset_are_compacted_without_training(cluster):
+    generator = np.random.default_rng(2)
+    scales = np.geomspace(0.2, 5, 16)
+    vectors = ((generator.normal(size=(21_000, 16)) + 30) * scales).astype(np.float32)
+    queries = (generator.normal(size=(2500, 16)) / scales).astype(np.float32)
+    build_and_upsert(cluster, "offset", "ip", vectors, 20_000, queries[1000:])
+    assert not rebuild_index(cluster, "offset")
+    assert measure_written_recall(cluster, "offset", "ip", vectors, 20_000, queries[:1000]) >= 0.9

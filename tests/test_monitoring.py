@@ -11,7 +11,7 @@ import pytest
 from harness import REPOSITORY, generate_dataset, wait_until
 from harness.browser import Browser
 
-TOKENS = {role: f"{role}-token-for-tests" for role in ("query", "admin", "cluster")}
+TOKENS = {role: f"{role}-token-for-tests" for role in ("query", "write", "admin", "cluster")}
 NODE_NAMES = ("node0", "node1")
 MARKUP = "<img src=x id=injected>"
 
@@ -104,12 +104,14 @@ def test_alerts_dashboard_and_manual_match_the_exported_metrics(cluster, dataset
     def scrape_after_audit():
         cluster.search("items", dataset.query_path, 100)
         series = "\n".join(scrape_metrics(cluster, "controller0", *NODE_NAMES))
-        return "flashvec_audited_recall" in series and series
+        return "flashvec_audited_written_row_recall" in series and series
 
     def list_names(text):
         names = re.findall(r"flashvec_\w+", text)
         return {re.sub(r"_(bucket|sum|count)$", "", name) for name in names}
 
+    # The audit scores written rows only if there are some. These replace rows by themselves.
+    cluster.connect().upsert("items", range(2000), dataset.base[:2000])
     # Only a process with TLS has the last one; see test_security.py.
     series = wait_until(scrape_after_audit) + "\nflashvec_certificate_expiry_timestamp_seconds"
     for path in ("deploy/prometheus/alerts.yml", "deploy/grafana/dashboard.json"):

@@ -29,6 +29,7 @@ WRITE_METHODS = {"Upsert", "Update", "Delete"}
 # Every other public method requires the admin token, and every internal one the cluster token.
 QUERY_METHODS = {
     "Search",
+    "Get",
     "GetRevision",
     "GetNodeStats",
     "GetClusterStatus",
@@ -291,7 +292,7 @@ def test_oversized_search_fields_are_refused_before_the_request_waits(secured):
         for suffix in (
             empty_conditions * 2000,
             empty_conditions,
-            SearchRequest(exclude_ids=range(100_000)).SerializeToString(),
+            SearchRequest(exclude_ids=range(100_001)).SerializeToString(),
             SearchRequest(query=range(100_000)).SerializeToString(),
             SearchRequest(model_tag="x" * 100_000).SerializeToString(),
         ):

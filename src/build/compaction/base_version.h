@@ -4,6 +4,7 @@
 
 #include "build/task/task_context.h"
 #include "flashvec/internal/manifest.pb.h"
+#include "index/encoding/index_space.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
@@ -21,6 +22,10 @@ inline absl::StatusOr<BaseVersion> ReadBaseVersion(const TaskContext& context) {
   RETURN_IF_ERROR(
       ReadMessage(context.store(), base.manifest.router_directory(), base.router_directory));
   return base;
+}
+
+inline absl::StatusOr<IndexSpace> GetIndexSpace(const pb::VersionManifest& manifest) {
+  return IndexSpace::FromProto(manifest.codec().index_space(), manifest.dimension());
 }
 
 // `manifest` has a recall report.

@@ -11,6 +11,7 @@
 #include "index/kernels/bounded_search.h"
 #include "index/kernels/selection.h"
 #include "util/portable_math.h"
+#include "util/prefetch.h"
 
 namespace flashvec {
 namespace {
@@ -79,6 +80,10 @@ void FindDemands(Metric metric, const RoutedQueries& routed, MatrixView rows,
   }
 }
 
+void AddWeightedReads(float weight, const uint8_t* __restrict reads, float* __restrict costs) {
+  for (size_t i = 0; i < kMaxCandidateCount; ++i) costs[i] += weight * static_cast<float>(reads[i]);
+}
+
 // A greedy weighted set cover of one row's queries by the lists that they read.
 class QueryCover {
  public:
@@ -116,9 +121,7 @@ class QueryCover {
         const float met_weight = (1 - kUnmetShare) * demands[i].weight;
         demands[i].weight -= met_weight;
         remaining_weight -= met_weight;
-        for (size_t j = 0; j < kMaxCandidateCount; ++j) {
-          net_costs[j] += met_weight * static_cast<float>(reads_[i][j]);
-        }
+        AddWeightedReads(met_weight, reads_[i].data(), net_costs.data());
       }
       net_costs[column] = HUGE_VALF;
     }
@@ -131,7 +134,14 @@ class QueryCover {
                                              std::span<const float> prices, float price_level) {
     size_t count = 0;
     candidates_.resize(gains_.size() + 1);
-    for (const auto [query, weight] : demands) {
+    for (const Demand& demand : demands)
+      Prefetch(&routed_.queries[demand.query], sizeof(RoutedQueries::Query));
+    for (size_t i = 0; i < demands.size(); ++i) {
+      if (i + 2 < demands.size()) {
+        const std::span later_indices(routed_.queries[demands[i + 2].query].list_indices);
+        Prefetch(later_indices.data(), later_indices.size_bytes());
+      }
+      const auto [query, weight] = demands[i];
       for (const uint32_t list_index : routed_.queries[query].list_indices) {
         candidates_[count] = list_index;
         count += std::bit_cast<uint32_t>(gains_[list_index]) == 0 ? 1 : 0;

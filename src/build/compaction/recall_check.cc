@@ -2,6 +2,7 @@
 #include <array>
 #include <cmath>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -100,29 +101,41 @@ absl::StatusOr<StepAnswers> CollectAnswers(std::span<const pb::ScaledRecalls> pa
   return answers;
 }
 
-// Returns the least excess of a recall over its goal. `stand_ins` are by kind.
-double ComputeRecallSurplus(const StepAnswers& sample, std::span<const StepAnswers> stand_ins,
-                            double trained_recall, double target) {
+// A recall, with its margin, and the value that it must reach.
+struct RecallCheck {
+  double GetSurplus() const { return recall - goal; }
+
+  std::string_view subject;
+  double recall = 0;
+  double goal = 0;
+};
+
+// Returns the check with the least surplus. `stand_ins` are by kind.
+RecallCheck FindWorstCheck(const StepAnswers& sample, std::span<const StepAnswers> stand_ins,
+                           double trained_recall, double target) {
   // The trained recall has a margin for the hardest kinds of query. The target has none.
   const MeanRecall recall = ComputeWeightedRecall(sample.outcomes);
-  double surplus = recall.mean + recall.standard_error - trained_recall;
-  const auto require_upserted_recall = [&](const StepAnswers& answers,
+  std::vector<RecallCheck> checks = {
+      {"all rows", recall.mean + recall.standard_error, trained_recall}};
+  const auto require_upserted_recall = [&](std::string_view subject, const StepAnswers& answers,
                                            uint64_t min_neighbor_count) {
     if (answers.upserted_neighbor_count < static_cast<double>(min_neighbor_count)) return;
     const double upserted_recall = answers.upserted_found_count / answers.upserted_neighbor_count;
     // Misses among the other rows say nothing about a recall near 1.
     const double margin =
         std::min(2 * ComputeWeightedRecall(answers.outcomes).standard_error, 1 - upserted_recall);
-    surplus = std::min(surplus, upserted_recall - margin - target);
+    checks.push_back({subject, upserted_recall - margin, target});
   };
-  require_upserted_recall(sample, kMinUpsertedNeighborCount);
-  if (stand_ins.empty()) return surplus;
-  require_upserted_recall(stand_ins[2], 1);
-  // Rows may be harder queries than those of the sample, wherever they are.
-  const MeanRecall upserted = ComputeWeightedRecall(stand_ins[0].outcomes);
-  const MeanRecall retained = ComputeWeightedRecall(stand_ins[1].outcomes);
-  const double goal = std::min(target, retained.mean - retained.standard_error);
-  return std::min(surplus, upserted.mean + 2 * upserted.standard_error - goal);
+  require_upserted_recall("the upserted rows", sample, kMinUpsertedNeighborCount);
+  if (!stand_ins.empty()) {
+    require_upserted_recall("a new topic", stand_ins[2], 1);
+    // Rows may be harder queries than those of the sample, wherever they are.
+    const MeanRecall upserted = ComputeWeightedRecall(stand_ins[0].outcomes);
+    const MeanRecall retained = ComputeWeightedRecall(stand_ins[1].outcomes);
+    checks.push_back({"queries near the upserted rows", upserted.mean + 2 * upserted.standard_error,
+                      std::min(target, retained.mean - retained.standard_error)});
+  }
+  return std::ranges::min(checks, {}, &RecallCheck::GetSurplus);
 }
 
 }  // namespace
@@ -189,6 +202,7 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
   const pb::RecallAtK& trained = training.recall();
   ASSIGN_OR_RETURN(const auto stand_in_parts,
                    context.ReadMessages<pb::ScaledRecalls>(pb::BLOB_STAND_IN_RECALLS));
+  std::string evidence;
   double previous_surplus = 0;
   double previous_list_count = 0;
   for (int index = 0; index < std::ssize(kCountFactors); ++index) {
@@ -199,8 +213,14 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
          rest = rest.subspan(parts_per_kind)) {
       ASSIGN_OR_RETURN(stand_ins.emplace_back(), CollectAnswers(rest.first(parts_per_kind), index));
     }
-    const double surplus = ComputeRecallSurplus(sample, stand_ins, trained.recall_mean(),
-                                                context.spec().promise().target());
+    const RecallCheck check =
+        FindWorstCheck(sample, stand_ins, trained.recall_mean(), context.spec().promise().target());
+    const double surplus = check.GetSurplus();
+    if (surplus < 0 || index == 0) {
+      evidence = absl::StrFormat("with %.2f times, the recall of %s is %.3f, where it needs %.3f",
+                                 sample.mean_list_count / trained.reads_mean(), check.subject,
+                                 check.recall, check.goal);
+    }
     if (surplus < 0) {
       previous_surplus = surplus;
       previous_list_count = sample.mean_list_count;
@@ -216,8 +236,8 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
     return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, state);
   }
-  context.summary().set_retraining_reason(
-      absl::StrFormat("its recall would need over %g times the reads", kMaxReadGrowth));
+  context.summary().set_retraining_reason(absl::StrFormat(
+      "its recall would need over %g times the reads: %s", kMaxReadGrowth, evidence));
   return absl::OkStatus();
 }
 

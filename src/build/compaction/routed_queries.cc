@@ -6,6 +6,7 @@
 #include <numeric>
 #include <utility>
 
+#include "build/compaction/base_version.h"
 #include "build/planning/build_layout.h"
 #include "index/clustering/score_space.h"
 #include "index/kernels/dense_kernels.h"
@@ -24,8 +25,11 @@ constexpr size_t kMaxQueryCount = 1 << 18;
 constexpr size_t kMinRowsPerQuery = 12;
 // The mean number of queries that have a row among their results.
 constexpr size_t kQueriesPerRow = 64;
-constexpr size_t kMinQueriesPerRow = 10;
-// Rows stand in for the queries that a log lacks. They are one in this many queries.
+// With fewer, a query also stands for those around it, and so needs the rows of a larger k.
+constexpr size_t kMinQueriesPerRow = 20;
+// Beyond this multiple of its k, geometry chooses better copies.
+constexpr size_t kMaxDemandKRatio = 3;
+// Rows stand in for the queries that a log lacks. They are at least one in this many queries.
 constexpr size_t kQueriesPerStandIn = 8;
 // The sampled rows within `max_distance` of a query.
 constexpr size_t kSampledResultCount = 64;
@@ -37,8 +41,14 @@ uint32_t GetTypicalK(const pb::VersionManifest& base) {
   return std::clamp(kTypicalK, base.promise().min_k(), base.promise().max_k());
 }
 
+// The number of rows that each of `query_count` queries needs.
+uint64_t GetDemandK(const pb::VersionManifest& base, uint64_t query_count) {
+  return std::max<uint64_t>(GetTypicalK(base), kMinQueriesPerRow * base.vector_count() /
+                                                   std::max<uint64_t>(query_count, 1));
+}
+
 bool AreEnoughQueries(const pb::VersionManifest& base, uint64_t query_count) {
-  return query_count * GetTypicalK(base) >= kMinQueriesPerRow * base.vector_count();
+  return query_count > 0 && GetDemandK(base, query_count) <= kMaxDemandKRatio * GetTypicalK(base);
 }
 
 // Ends a search at its first read.
@@ -74,49 +84,58 @@ absl::Status RunRouteQueriesTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const auto base,
                    ReadManifest(context.store(), context.spec().rebuilt_manifest()));
   const uint32_t first_query = context.input().first_key();
-  std::vector<uint32_t> logged_rows;
+  pb::QueryHashes trained;
+  if (base.has_trained_queries()) {
+    RETURN_IF_ERROR(ReadMessage(context.store(), base.trained_queries(), trained));
+  }
   pb::QuantizedRows log;
-  if (base.recall_report().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
-    pb::QueryHashes trained;
-    if (base.has_trained_queries()) {
-      RETURN_IF_ERROR(ReadMessage(context.store(), base.trained_queries(), trained));
-    }
-    if (!log.ParseFromString(trained.vectors())) {
-      return absl::DataLossError("the vectors of trained_queries are malformed");
-    }
-    if (!AreEnoughQueries(base, log.scales_size())) return absl::OkStatus();
+  if (!log.ParseFromString(trained.vectors())) {
+    return absl::DataLossError("the vectors of trained_queries are malformed");
   }
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  // The logged queries come first. Rows make up for a log that is too short.
+  const size_t max_count = CountDemandQueries(base);
+  const size_t logged_count =
+      std::min<size_t>(log.scales_size(), max_count - max_count / kQueriesPerStandIn);
+  const size_t min_count =
+      std::min(max_count, kMinQueriesPerRow * base.vector_count() / GetTypicalK(base));
+  const size_t query_count =
+      std::min(logged_count + sample.ids.size(),
+               std::max(min_count, logged_count + logged_count / (kQueriesPerStandIn - 1)));
+  if (!AreEnoughQueries(base, query_count)) return absl::OkStatus();
+  std::vector<uint32_t> logged_rows;
   std::vector<uint32_t> sampled_rows;
-  for (uint32_t query = first_query; query < first_query + context.input().key_count(); ++query) {
-    if (log.scales().empty()) {
-      sampled_rows.push_back(query);
-    } else if (std::cmp_less(query, log.scales_size())) {
-      logged_rows.push_back(query);
-      if (query % kQueriesPerStandIn == 0) sampled_rows.push_back(query / kQueriesPerStandIn);
-    }
+  const size_t end_query = std::min<size_t>(query_count, first_query + context.input().key_count());
+  for (size_t query = first_query; query < end_query; ++query) {
+    query < logged_count ? logged_rows.push_back(query)
+                         : sampled_rows.push_back(query - logged_count);
   }
-  std::erase_if(sampled_rows, [&](uint32_t row) { return row >= sample.ids.size(); });
-  Matrix queries = GatherRows(sample.vectors, sampled_rows);
+  ASSIGN_OR_RETURN(const IndexSpace space, GetIndexSpace(base));
+  Matrix queries = space.MakeStandInQueries(GatherRows(sample.vectors, sampled_rows));
   for (const uint32_t row : logged_rows) {
     Matrix query = DecodeRows(log, {&row, 1});
     if (CanonicalizeVector(base.metric(), query.row(0)).ok()) queries.AppendRows(query);
   }
   std::string records;
-  RETURN_IF_ERROR(AppendRoutedQueries(context, base, sample.vectors, queries, records));
+  RETURN_IF_ERROR(AppendRoutedQueries(context, base, sample.vectors, queries, records,
+                                      GetDemandK(base, query_count)));
   return context.WriteBlob(pb::BLOB_ROUTED_QUERIES, first_query, records);
 }
 
 absl::Status AppendRoutedQueries(const TaskContext& context, const pb::VersionManifest& base,
-                                 MatrixView sample, MatrixView queries, std::string& records) {
+                                 MatrixView sample, MatrixView queries, std::string& records,
+                                 uint64_t demand_k) {
   if (queries.row_count() == 0) return absl::OkStatus();
   const uint32_t k = GetTypicalK(base);
-  const double result_share = kRampRatio * k / static_cast<double>(context.layout().vector_count());
+  const auto ramp_end = kRampRatio * static_cast<double>(std::max<uint64_t>(k, demand_k));
+  const double result_share = ramp_end / static_cast<double>(context.layout().vector_count());
   sample = sample.SliceRows(
       0, std::min(sample.row_count(),
                   kSampledResultCount + static_cast<size_t>(kSampledResultCount / result_share)));
   const auto last_rank =
       static_cast<size_t>(result_share * static_cast<double>(sample.row_count()));
+  const auto first_rank =
+      static_cast<size_t>(static_cast<double>(last_rank) * k / kRampRatio / ramp_end);
   const PackedVectors packed_sample(sample);
   ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(base.probe_model()));
   ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(context.store(), base,
@@ -141,8 +160,7 @@ absl::Status AppendRoutedQueries(const TaskContext& context, const pb::VersionMa
     };
     payload.clear();
     AppendValue(get_distance(last_rank), payload);
-    AppendValue(get_distance(last_rank) - get_distance(last_rank / (kRampRatio * kRampRatio)),
-                payload);
+    AppendValue(get_distance(last_rank) - get_distance(first_rank), payload);
     AppendArray(query, payload);
     const absl::Status status = searcher.Search(model, {.vector = query, .k = k}).status();
     if (!absl::IsCancelled(status)) RETURN_IF_ERROR(status);

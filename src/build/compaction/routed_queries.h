@@ -18,13 +18,15 @@ namespace flashvec {
 // too few for each row.
 size_t CountDemandQueries(const pb::VersionManifest& base);
 
-// Writes the BLOB_ROUTED_QUERIES of those that are the task's keys. Writes nothing if the lists
-// were trained on too short a log.
+// Writes the BLOB_ROUTED_QUERIES of those that are the task's keys. Writes nothing if the log and
+// the sampled rows are too few.
 absl::Status RunRouteQueriesTask(TaskContext& context);
 
 // Appends a record for each of the canonical `queries`. `sample` is a uniform one of the live rows.
+// A query needs the results of its typical k, or of `demand_k` if that is larger.
 absl::Status AppendRoutedQueries(const TaskContext& context, const pb::VersionManifest& base,
-                                 MatrixView sample, MatrixView queries, std::string& records);
+                                 MatrixView sample, MatrixView queries, std::string& records,
+                                 uint64_t demand_k = 0);
 
 struct RoutedQueries {
   struct Query {

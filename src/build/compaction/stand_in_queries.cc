@@ -77,6 +77,7 @@ absl::Status RunBoundStandInsTask(TaskContext& context) {
   RETURN_IF_ERROR(
       RequireConsistentMessage(base_rows, !base_rows.ids().empty() && !retained.ids.empty()));
 
+  ASSIGN_OR_RETURN(const IndexSpace space, GetIndexSpace(base.manifest));
   pb::QueryBlock block;
   Matrix queries(0, context.layout().dimension());
   const auto add_queries = [&](MatrixView rows, std::span<const uint64_t> ids, float weight) {
@@ -89,7 +90,8 @@ absl::Status RunBoundStandInsTask(TaskContext& context) {
   };
   add_queries(upserted.vectors, upserted.ids, 1);
   add_queries(ViewRows(base_rows), base_rows.ids(), 1);
-  std::vector<uint32_t> topic_rows = FindNewTopicRows(upserted.vectors, retained.vectors);
+  std::vector<uint32_t> topic_rows = FindNewTopicRows(space.MapRoutedRows(upserted.vectors),
+                                                      space.MapRoutedRows(retained.vectors));
   VectorBatch held_out{Matrix(0, queries.dimension())};
   for (size_t count = std::min(kStandInsPerKind, topic_rows.size() / kTopicRowsPerStandIn);
        count > 0; --count) {
@@ -99,12 +101,13 @@ absl::Status RunBoundStandInsTask(TaskContext& context) {
   }
   held_out.ids.empty() ? add_queries(upserted.vectors, upserted.ids, 0)
                        : add_queries(held_out.vectors, held_out.ids, 1);
-  *block.mutable_vectors() = ToFloatMatrix(queries);
+  *block.mutable_vectors() = ToFloatMatrix(space.MakeStandInQueries(queries));
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   RETURN_IF_ERROR(BoundQueries(context, sample, block));
   std::string routes;
-  RETURN_IF_ERROR(AppendRoutedQueries(context, base.manifest, sample.vectors,
-                                      GatherRows(upserted.vectors, topic_rows), routes));
+  RETURN_IF_ERROR(AppendRoutedQueries(
+      context, base.manifest, sample.vectors,
+      space.MakeStandInQueries(GatherRows(upserted.vectors, topic_rows)), routes));
   RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_ROUTED_QUERIES, kStandInBlockKey, routes));
   return context.WriteMessage(pb::BLOB_QUERY_BLOCK, kStandInBlockKey, block);
 }

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "build/space/row_sample.h"
+#include "build/space/space_change.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
@@ -78,8 +79,10 @@ absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionM
     }
     return absl::OkStatus();
   };
-  RETURN_IF_ERROR(
-      ReadLogRecords(store, manifest.index(), manifest.base_revision(), revision, apply_record));
+  const absl::Status status =
+      ReadLogRecords(store, manifest.index(), manifest.base_revision(), revision, apply_record);
+  if (IsMissingOrDamaged(status)) return rows;
+  RETURN_IF_ERROR(status);
   EstimateCounts(manifest.vector_count(), states, rows);
   sample.clear_ids();
   sample.clear_values();

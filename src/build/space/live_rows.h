@@ -21,7 +21,8 @@ struct LiveRows {
 };
 
 // Applies the writes after the base revision of `manifest`, up to `revision`. The sample gains the
-// upserted rows among `added_ids`. Returns the errors of `store` and of ReadLogRecords.
+// upserted rows among `added_ids`. Applies none if the log lacks some, as it does where a restore
+// has raised the revision of an index without writes. Returns the errors of `store`.
 absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionManifest& manifest,
                                           uint64_t revision,
                                           std::span<const uint64_t> added_ids = {});
