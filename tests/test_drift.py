@@ -68,14 +68,16 @@ def find_missed_topic(client, base, k, random):
         return np.float32(center + 0.002 * random.normal(size=(query_count, len(center))))
 
     centers = generate_mix(random, 0, 30)
-    for _ in range(40):
-        queries = np.concatenate([generate_topic(center, 8) for center in centers])
-        means = measure_recalls(client, base, queries, k)[0].reshape(-1, 8).mean(axis=1)
+    for _ in range(120):
+        queries = np.concatenate([generate_topic(center, 4) for center in centers])
+        means = measure_recalls(client, base, queries, k)[0].reshape(-1, 4).mean(axis=1)
         center = centers[means.argmin()]
         if means.min() < TARGET - 0.05:
             break
-        step_sizes = np.geomspace(0.004, 0.05, len(centers))[:, np.newaxis]
-        centers = center + step_sizes * random.normal(size=centers.shape)
+        # The mean of the hardest centers follows the gradient faster than the hardest alone.
+        mean_center = centers[means.argsort()[:6]].mean(axis=0)
+        step_sizes = np.geomspace(0.004, 0.03, len(centers))[:, np.newaxis]
+        centers = mean_center + step_sizes * random.normal(size=centers.shape)
         centers[0] = center
     return generate_topic(center, 5400)
 
@@ -294,8 +296,8 @@ def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(clust
     centers = random.normal(size=(100, 16))
     rows = random.normal(centers[random.integers(100, size=17_000)], 0.6)
     base, log, traffic = np.split(np.float32(rows), [10_000, 12_000])
-    # The codes cannot rank 200 variants of one row.
-    variants = np.float32(random.normal(np.repeat(base[:1], 200, axis=0), 0.0005))
+    # The codes cannot rank 60 variants of one row, which are too few for a list of their own.
+    variants = np.float32(random.normal(np.repeat(base[:1], 60, axis=0), 0.0005))
     options = {
         "k_range": "300:300",
         "max_excluded_ids": 0,
@@ -307,6 +309,9 @@ def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(clust
     )
     traffic[::25] = random.normal(base[0], 0.3)
     client = cluster.connect()
+    ids = client.search("items", traffic[0], k=10, timeout=60, allow_below_target=True).ids
+    nearest_ids = len(base) + np.linalg.norm(variants - traffic[0], axis=1).argsort()[:10]
+    assert np.isin(ids, nearest_ids).mean() < TARGET - 0.1
     send_until_version_changes(client, traffic, 10, 1, has_coarse_codes=True)
     assert len(client.search("items", traffic[1], k=10, timeout=60).ids) == 10
 

@@ -18,6 +18,7 @@ target_compile_definitions(flashvec_index PUBLIC
 set_source_files_properties(
   routing/cell_geometry.cc clustering/copy_chooser.cc
   kernels/kmeans.cc
+  clustering/parent_fit.cc clustering/query_measurement.cc
   clustering/routing_shift.cc clustering/score_space.cc clustering/training_queries.cc
   PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
 

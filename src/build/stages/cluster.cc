@@ -68,33 +68,34 @@ absl::StatusOr<std::function<void(pb::TaskInput&)>> PrepareClusterInputs(BuildHi
 // Clusters up to `max_row_count` random rows of each partition of the task.
 absl::Status ClusterRows(
     TaskContext& context, const ClusteringOptions& options, size_t max_row_count,
-    absl::FunctionRef<absl::Status(const ClusteredPartition&, MatrixView)> consume) {
+    QueryReceiver& receiver,
+    absl::FunctionRef<absl::Status(const ClusteredPartition&, MatrixView, const SampleScanner&)>
+        consume) {
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
   ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   const double weight_per_row =
       context.input().query_weight() / static_cast<double>(context.layout().vector_count());
-  ByPartition<pb::TrainingQueries> owned_queries;
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     ASSIGN_OR_RETURN(VectorRecords records, context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
     space.MapRoutedRowsInPlace(records.vectors);
     const MatrixView rows =
         records.vectors.view().SliceRows(0, std::min(max_row_count, records.ids.size()));
+    const SampleScanner sample = MakeSampleScanner(options, records.vectors);
     ASSIGN_OR_RETURN(const ReceivedQueries queries,
-                     ReceiveQueries(context, pb::BLOB_QUERY_SUBSETS, partition, owned_queries));
-    return consume(ClusterPartition(options, tree, partition, rows, queries, weight_per_row), rows);
+                     receiver.Receive(partition, ReceivedQueries(sample)));
+    return consume(ClusterPartition(options, tree, partition, rows, queries, weight_per_row), rows,
+                   sample);
   });
 }
 
 // Calls `visit` for each partition of a trial or spill task.
-absl::Status ForEachChoice(TaskContext& context,
+absl::Status ForEachChoice(TaskContext& context, QueryReceiver& receiver,
                            absl::FunctionRef<absl::Status(const ChoiceInputs&)> visit) {
-  ByPartition<pb::TrainingQueries> owned_queries;
   ByPartition<pb::ListState> states;
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     ASSIGN_OR_RETURN(const auto model,
                      context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
-    ASSIGN_OR_RETURN(const ReceivedQueries queries,
-                     ReceiveQueries(context, pb::BLOB_ROUTED_SUBSETS, partition, owned_queries));
+    ASSIGN_OR_RETURN(const ReceivedQueries queries, receiver.Receive(partition));
     RETURN_IF_ERROR(RequireConsistentMessage(pb::QuerySubset(), HaveRoutesOfOneLength(queries)));
     const ChoiceInputs inputs{model, queries, FindNeighbors(partition, queries), states};
     RETURN_IF_ERROR(
@@ -129,28 +130,26 @@ absl::Status UpdateLists(const ClusteringOptions& options, uint32_t partition,
 
 // Sends the queries that the partitions of a price task own to the next stage, with their routes.
 absl::Status SendRoutedQueries(TaskContext& context) {
-  ByPartition<pb::ListState> states;
-  ByPartition<pb::SampledChoices> choices;
   ShuffleWriter writer(context, pb::BLOB_ROUTED_SUBSETS);
   RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
     ASSIGN_OR_RETURN(auto queries, context.ReadMessage<pb::TrainingQueries>(
                                        pb::BLOB_TRAINING_QUERIES, partition));
-    ASSIGN_OR_RETURN(const auto results,
+    ASSIGN_OR_RETURN(auto results,
                      context.ReadMessage<pb::SampledResults>(pb::BLOB_SAMPLED_RESULTS, partition));
     for (const pb::QuerySubset& subset : results.subsets()) {
       RETURN_IF_ERROR(RequireConsistentMessage(subset, IsSubsetOfQueries(subset, queries)));
     }
     if (RoutesQueries(context.input().round())) {
-      RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_LIST_STATE, results.partitions(), states));
-      if (context.input().round() > 0) {
-        RETURN_IF_ERROR(
-            LoadMessages(context, pb::BLOB_SAMPLED_CHOICES, results.partitions(), choices));
+      ASSIGN_OR_RETURN(
+          const auto measurements,
+          ReceiveMessages<pb::QueryMeasurements>(context, pb::BLOB_QUERY_MEASUREMENTS, partition));
+      for (const pb::QueryMeasurements& measured : measurements) {
+        RETURN_IF_ERROR(RequireConsistentMessage(measured, HasQueries(queries, measured)));
       }
-      RETURN_IF_ERROR(
-          RequireConsistentMessage(results, CanRouteQueries(results, states, choices, queries)));
-      RouteQueries(context.spec().metric(), results, states, choices, queries);
+      RouteQueries(context.input().round(), measurements, results, queries);
     }
     RETURN_IF_ERROR(SendMessages(DivideQueries(queries, results), writer));
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SAMPLED_RESULTS, partition, results));
     return context.WriteMessage(pb::BLOB_TRAINING_QUERIES, partition, queries);
   }));
   return writer.Flush();
@@ -182,7 +181,8 @@ absl::StatusOr<StagePlan> PlanSizeListsStage(BuildHistory& history) {
 absl::Status RunSizeListsTask(TaskContext& context) {
   ClusteringOptions options = GetClusteringOptions(context.spec());
   options.list_capacity = kSampledListCapacity;
-  const auto record_space = [&](const ClusteredPartition& clustered, MatrixView) {
+  const auto record_space = [&](const ClusteredPartition& clustered, MatrixView,
+                                const SampleScanner&) {
     const auto& [model, state] = clustered;
     pb::ListSpace& space = *context.summary().mutable_list_space();
     const uint64_t hot_count = model.hot_list_count();
@@ -191,7 +191,8 @@ absl::Status RunSizeListsTask(TaskContext& context) {
     space.set_cold_entry_count((state.biases_size() - hot_count) * options.list_capacity);
     return absl::OkStatus();
   };
-  return ClusterRows(context, options, kSampledRowsPerPartition, record_space);
+  QueryReceiver receiver(context, pb::BLOB_QUERY_SUBSETS);
+  return ClusterRows(context, options, kSampledRowsPerPartition, receiver, record_space);
 }
 
 absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
@@ -220,38 +221,42 @@ absl::Status RunClusterTask(TaskContext& context) {
   options.copies =
       std::min(options.copies, ComputeMaxListCopies(context.spec(), context.layout().vector_count(),
                                                     codec, context.input().list_space()));
-  const auto write_model = [&](const ClusteredPartition& clustered, MatrixView rows) {
+  QueryReceiver receiver(context, pb::BLOB_QUERY_SUBSETS);
+  ShuffleWriter writer(context, pb::BLOB_QUERY_MEASUREMENTS);
+  const auto write_model = [&](const ClusteredPartition& clustered, MatrixView rows,
+                               const SampleScanner& sample) {
     const auto& [model, state] = clustered;
+    RETURN_IF_ERROR(
+        receiver.Measure(model.partition(), MakeInitialMeasurer(clustered, sample), writer));
     RETURN_IF_ERROR(
         context.WriteMessage(pb::BLOB_TRIAL_ROWS, model.partition(), SelectTrialRows(model, rows)));
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_STATE, model.partition(), state));
     return context.WriteMessage(pb::BLOB_MODEL, model.partition(), model);
   };
-  return ClusterRows(context, options, /*max_row_count=*/SIZE_MAX, write_model);
+  RETURN_IF_ERROR(ClusterRows(context, options, /*max_row_count=*/SIZE_MAX, receiver, write_model));
+  return writer.Flush();
 }
 
 absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history) {
   const size_t trial_count = history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER);
   ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
-  // Before the first trial these two are the cluster stage, which has only the states.
+  // Before the first trial these two are the cluster stage.
   ASSIGN_OR_RETURN(const StageOutput* price,
                    history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_PRICE}));
   ASSIGN_OR_RETURN(const StageOutput* trial,
                    history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_TRIAL}));
   StageBuilder stage(history, pb::STAGE_PRICE);
   RETURN_IF_ERROR(AddPartitionTasks(history, pb::TASK_PRICE, stage, [&](pb::TaskInput& task) {
-    AddKeyedBlobs((RoutesQueries(trial_count) ? search : price)->blobs, pb::BLOB_TRAINING_QUERIES,
-                  task);
-    AddKeyedBlobs(search->blobs, pb::BLOB_SAMPLED_RESULTS, task);
+    const BlobSet& queries = (trial_count == 0 ? search : price)->blobs;
+    AddKeyedBlobs(queries, pb::BLOB_TRAINING_QUERIES, task);
+    AddKeyedBlobs(queries, pb::BLOB_SAMPLED_RESULTS, task);
     AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
     AddKeyedBlobs(price->blobs, pb::BLOB_LIST_STATE, task);
     AddKeyedBlobs(price->blobs, pb::BLOB_ROUTING_SHIFTS, task);
     AddKeyedBlobs(trial->blobs, pb::BLOB_COPY_DEMANDS, task);
+    AddKeyedBlobs(trial->blobs, pb::BLOB_QUERY_MEASUREMENTS, task);
   }));
-  if (!RoutesQueries(trial_count)) return stage.Finish();
-  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_LIST_STATE));
-  if (trial_count > 0) RETURN_IF_ERROR(stage.AddDirectory(trial->blobs, pb::BLOB_SAMPLED_CHOICES));
   return stage.Finish();
 }
 
@@ -288,22 +293,27 @@ absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history) {
 absl::Status RunTrialTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   const uint32_t trial_count = GetTrialCount(options, context.layout().vector_count());
+  QueryReceiver receiver(context, pb::BLOB_ROUTED_SUBSETS);
   ShuffleWriter writer(context, pb::BLOB_COPY_DEMANDS);
-  RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs) -> absl::Status {
+  ShuffleWriter measurement_writer(context, pb::BLOB_QUERY_MEASUREMENTS);
+  RETURN_IF_ERROR(ForEachChoice(context, receiver, [&](const ChoiceInputs& inputs) -> absl::Status {
     ASSIGN_OR_RETURN(const auto rows, context.ReadMessage<pb::RowSubset>(pb::BLOB_TRIAL_ROWS,
                                                                          inputs.model.partition()));
     RETURN_IF_ERROR(RequireConsistentMessage(rows, HasRows(inputs.model, rows)));
     const Trial trial = RunTrial(options, inputs, rows, context.input().round(), trial_count);
     RETURN_IF_ERROR(SendMessages(trial.demands, writer));
-    return context.WriteMessage(pb::BLOB_SAMPLED_CHOICES, inputs.model.partition(), trial.choices);
+    if (!trial.measurer) return absl::OkStatus();
+    return receiver.Measure(inputs.model.partition(), *trial.measurer, measurement_writer);
   }));
+  RETURN_IF_ERROR(measurement_writer.Flush());
   return writer.Flush();
 }
 
 absl::Status RunSpillTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
-  RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs) -> absl::Status {
+  QueryReceiver receiver(context, pb::BLOB_ROUTED_SUBSETS);
+  RETURN_IF_ERROR(ForEachChoice(context, receiver, [&](const ChoiceInputs& inputs) -> absl::Status {
     ASSIGN_OR_RETURN(VectorRecords records,
                      context.ReadVectors(pb::BLOB_STORED_ROWS, inputs.model.partition()));
     RETURN_IF_ERROR(RequireConsistentMessage(

@@ -135,7 +135,7 @@ absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& b
 absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const PartitionTree& tree,
                                               uint32_t partition) {
   std::vector<float> query(context.layout().dimension());
-  QueryCollector collector(context.spec().metric(), query.size());
+  QueryCollector collector(GetClusteringOptions(context.spec()), query.size());
   RETURN_IF_ERROR(context.ReadRecords(
       context.blobs().Find(pb::BLOB_OWNED_QUERIES, partition), [&](Record record) {
         ASSIGN_OR_RETURN(const uint8_t logged_flag, ConsumeValue<uint8_t>(record.payload));
@@ -150,19 +150,32 @@ absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const 
                               context.input().query_weight()));
 }
 
-absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKind kind,
-                                               uint32_t partition,
-                                               ByPartition<pb::TrainingQueries>& owned_queries) {
-  ReceivedQueries received(kind == pb::BLOB_QUERY_SUBSETS ? kDemandQueryStride : 1);
+absl::StatusOr<ReceivedQueries> QueryReceiver::Receive(uint32_t partition,
+                                                       ReceivedQueries received) {
+  RETURN_IF_ERROR(ForEachSubset(partition, [&](pb::QuerySubset subset) {
+    received.Add(std::move(subset));
+    return absl::OkStatus();
+  }));
+  return received;
+}
+
+absl::Status QueryReceiver::Measure(uint32_t partition, const QueryMeasurer& measurer,
+                                    ShuffleWriter& writer) {
+  return ForEachSubset(partition, [&](const pb::QuerySubset& subset) {
+    const pb::QueryMeasurements measurements = measurer.Measure(subset);
+    if (measurements.indices().empty()) return absl::OkStatus();
+    return writer.Add(subset.owner(), measurements.SerializeAsString());
+  });
+}
+
+absl::Status QueryReceiver::ForEachSubset(uint32_t partition,
+                                          absl::FunctionRef<absl::Status(pb::QuerySubset)> visit) {
   std::vector<pb::QuerySubset> indexed_subsets;
-  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind, partition), [&](Record record) {
+  RETURN_IF_ERROR(context_.ReadRecords(context_.blobs().Find(kind_, partition), [&](Record record) {
     pb::QuerySubset subset;
-    RETURN_IF_ERROR(context.ParseMessage(record.payload, subset));
-    if (subset.has_queries()) {
-      received.Add(std::move(subset), owned_queries);
-    } else {
-      indexed_subsets.push_back(std::move(subset));
-    }
+    RETURN_IF_ERROR(context_.ParseMessage(record.payload, subset));
+    if (subset.has_queries()) return visit(std::move(subset));
+    indexed_subsets.push_back(std::move(subset));
     return absl::OkStatus();
   }));
   // Batches bound the memory, since any number of owners may need the partition.
@@ -172,14 +185,15 @@ absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKin
     rest = rest.subspan(batch.size());
     std::vector<uint32_t> owners(batch.size());
     std::ranges::transform(batch, owners.begin(), &pb::QuerySubset::owner);
-    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_TRAINING_QUERIES, owners, owned_queries));
+    RETURN_IF_ERROR(LoadMessages(context_, pb::BLOB_TRAINING_QUERIES, owners, owned_queries_));
     for (pb::QuerySubset& subset : batch) {
-      RETURN_IF_ERROR(RequireConsistentMessage(
-          subset, IsSubsetOfQueries(subset, owned_queries.at(subset.owner()))));
-      received.Add(std::move(subset), owned_queries);
+      const pb::TrainingQueries& queries = owned_queries_.at(subset.owner());
+      RETURN_IF_ERROR(RequireConsistentMessage(subset, IsSubsetOfQueries(subset, queries)));
+      *subset.mutable_queries() = SelectQueries(queries, subset.indices());
+      RETURN_IF_ERROR(visit(std::move(subset)));
     }
   }
-  return received;
+  return absl::OkStatus();
 }
 
 }  // namespace flashvec

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "build/planning/stage_builder.h"
@@ -32,9 +33,27 @@ absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& b
 absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const PartitionTree& tree,
                                               uint32_t partition);
 
-// Collects the QuerySubset messages of `kind` for `partition`. `owned_queries` is a cache.
-absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKind kind,
-                                               uint32_t partition,
-                                               ByPartition<pb::TrainingQueries>& owned_queries);
+// Reads the QuerySubset messages of one kind that were sent to the partitions of a task.
+class QueryReceiver {
+ public:
+  // `context` must outlive the receiver.
+  QueryReceiver(TaskContext& context, pb::BlobKind kind) : context_(context), kind_(kind) {}
+
+  // Returns `received` with the queries of `partition`.
+  absl::StatusOr<ReceivedQueries> Receive(uint32_t partition, ReceivedQueries received = {});
+
+  // Sends the measurements of all queries of `partition` to their owners. `writer` is for
+  // BLOB_QUERY_MEASUREMENTS.
+  absl::Status Measure(uint32_t partition, const QueryMeasurer& measurer, ShuffleWriter& writer);
+
+ private:
+  // Each subset has its queries.
+  absl::Status ForEachSubset(uint32_t partition,
+                             absl::FunctionRef<absl::Status(pb::QuerySubset)> visit);
+
+  TaskContext& context_;
+  pb::BlobKind kind_;
+  ByPartition<pb::TrainingQueries> owned_queries_;  // A cache.
+};
 
 }  // namespace flashvec

@@ -92,7 +92,7 @@ absl::Status RunSearchTask(TaskContext& context) {
     total_weight += search.query_weight;
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_TRAINING_QUERIES, partition, search.queries));
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SAMPLED_RESULTS, partition, search.results));
-    return SendMessages(DivideQueries(search.queries, search.results, kDemandQueryStride), writer);
+    return SendMessages(DivideQueries(search.queries, search.results), writer);
   }));
   context.summary().set_query_weight(total_weight);
   return writer.Flush();

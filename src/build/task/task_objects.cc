@@ -25,6 +25,7 @@ constexpr std::pair<pb::BlobKind, std::string_view> kSingleUseKinds[] = {
     {pb::BLOB_VECTORS, "vectors"},
     {pb::BLOB_OWNED_QUERIES, "queries"},
     {pb::BLOB_ROUTED_SUBSETS, "routed-queries"},
+    {pb::BLOB_QUERY_MEASUREMENTS, "measurements"},
     {pb::BLOB_COPY_DEMANDS, "demands"},
     {pb::BLOB_PROPOSALS, "proposals"},
     {pb::BLOB_OWN_PROPOSALS, "own-proposals"},

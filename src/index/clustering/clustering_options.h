@@ -18,6 +18,11 @@ struct ClusteringOptions {
   // One row in this many is sampled, and one stands in for a query. The lists are trained for up to
   // about 125 times as many results. Even.
   uint32_t sample_stride = 24;
+  // The owner of some training queries searches the samples of this many partitions for all of
+  // them. Each query is also sent to those of its own best `asked_partition_count` that are not
+  // among them.
+  uint32_t searched_partition_count = 128;
+  uint32_t asked_partition_count = 256;
 };
 
 // One message for each of some partitions. A function that takes one says which it needs.

@@ -9,6 +9,7 @@
 #include "index/clustering/candidate_finder.h"
 #include "index/clustering/list_prices.h"
 #include "index/clustering/nearby_lists.h"
+#include "index/clustering/parent_fit.h"
 #include "index/clustering/partition_tree.h"
 #include "index/clustering/query_routes.h"
 #include "index/clustering/routing_shift.h"
@@ -129,7 +130,8 @@ class CopyChooser {
       const pb::ScoreRamps& ramps = query.source->read_ramps();
       demand_.ScaleWeight(read_ramps_.size(), query.source->difficulties(query.index));
       read_ramps_.push_back({ramps.ends(query.index) - query.result_end,
-                             GetRampSlope(ramps, query.index), query.source->weights(query.index)});
+                             GetRampSlope(ramps, query.index),
+                             inputs.queries.stride() * query.source->weights(query.index)});
     }
   }
 
@@ -152,8 +154,6 @@ class CopyChooser {
   // Only queries that may or may not read a list respond to a change of its score, so one that
   // reads it with the probability p counts p (1 - p) times.
   void FindReaders(pb::CopyDemand& own_demand) const {
-    ByteVectors queries = demand_.vectors();
-    for (size_t i = 0; i < queries.size(); ++i) queries.constants[i] -= read_ramps_[i].end;
     QueryMeanBuilder readers = MakeMeanBuilder();
     std::vector<float> widths;
     std::vector<float> variances;
@@ -174,7 +174,7 @@ class CopyChooser {
       variances.push_back(space_.EstimateQueryVariance(demand_.vectors(), indices));
     };
     const std::vector<uint32_t> lists = MakeIndexRange(inputs_.model.hot_list_count());
-    ByteScanner(queries).FindNegative(lists_.vectors, lists, add_readers);
+    ByteScanner(MakeReaderVectors()).FindNegative(lists_.vectors, lists, add_readers);
     *own_demand.mutable_readers() =
         readers.GetMeans(std::vector<uint64_t>(lists.begin(), lists.end()));
     for (const uint32_t list : own_demand.readers().lists()) {
@@ -184,7 +184,28 @@ class CopyChooser {
     own_demand.set_gain_per_read(GetGainPerRead(inputs_.neighbors, inputs_.states));
   }
 
+  pb::ParentFits FitParentCells() const {
+    std::vector<float> weights(demand_.queries().size());
+    std::ranges::transform(demand_.queries(), weights.begin(), &RowDemand::Query::weight);
+    return FitParents(inputs_.model, lists_.vectors, MakeReaderVectors(), weights);
+  }
+
   QueryMeanBuilder MakeMeanBuilder() const { return {space_, demand_.vectors()}; }
+
+  // `vectors` are those of the sampled `rows`. The proposals must be sorted by row.
+  QueryMeasurer MakeMeasurer(std::span<const uint32_t> rows, MatrixView vectors) const {
+    std::vector<std::vector<uint32_t>> lists_by_row;
+    for (const uint32_t row : rows) {
+      std::vector<uint32_t>& lists = lists_by_row.emplace_back();
+      for (const auto& entry : std::ranges::equal_range(proposals_, row, {}, &EntryProposal::row)) {
+        lists.push_back(lists_.FindIndex(entry.list));
+      }
+    }
+    const uint32_t partition = inputs_.model.partition();
+    return {partition, SampleScanner(space_, vectors), lists_.vectors,
+            static_cast<size_t>(inputs_.states.at(partition).biases_size()),
+            std::move(lists_by_row)};
+  }
 
  private:
   struct ReadRamp {
@@ -192,6 +213,13 @@ class CopyChooser {
     float slope;
     float query_weight;
   };
+
+  // Returns the queries with scores that are relative to the ends of their read ramps.
+  ByteVectors MakeReaderVectors() const {
+    ByteVectors queries = demand_.vectors();
+    for (size_t i = 0; i < queries.size(); ++i) queries.constants[i] -= read_ramps_[i].end;
+    return queries;
+  }
 
   ByteVectors MakeProbes(std::span<const Row> rows) const {
     Matrix points(rows.size(), inputs_.model.center_size());
@@ -363,13 +391,10 @@ std::vector<pb::PartitionEdge> FindNeighbors(uint32_t partition, const ReceivedQ
   PartitionVotes votes;
   for (const auto& [owner, subset] : queries.subsets()) {
     const auto& partitions = subset.queries().route_partitions();
-    const auto& lists = subset.queries().route_lists();
-    std::vector<uint64_t> counts(partitions.size());
-    for (const uint32_t list : lists) ++counts[list % counts.size()];
-    for (int i = 0; i < partitions.size(); ++i) {
-      if (counts[i] > 0) {
-        votes[partitions[i]] += counts[i] * subset.result_count() / lists.size() + 1;
-      }
+    absl::flat_hash_map<uint32_t, uint64_t> counts;
+    for (const uint32_t other : partitions) ++counts[other];
+    for (const auto& [other, count] : counts) {
+      votes[other] += count * subset.result_count() / partitions.size() + 1;
     }
   }
   votes.erase(partition);
@@ -402,39 +427,41 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
   const auto is_counted = [&](uint32_t row) {
     return row % kTrialStride == trial_index % kTrialStride;
   };
-  const auto is_sampled = [&](uint32_t row) {
-    return RoutesQueries(trial_index + 1) && row % options.sample_stride == 0;
-  };
-  std::vector<uint32_t> positions;
+  std::vector<uint32_t> positions = MakeIndexRange(rows.rows_size());
+  std::erase_if(positions, [&](uint32_t position) { return !is_counted(rows.rows(position)); });
   std::vector<uint32_t> chosen_rows;
-  for (int i = 0; i < rows.rows_size(); ++i) {
-    if (!is_counted(rows.rows(i)) && !is_sampled(rows.rows(i))) continue;
-    positions.push_back(i);
-    chosen_rows.push_back(rows.rows(i));
-  }
+  for (const uint32_t position : positions) chosen_rows.push_back(rows.rows(position));
+  const Matrix vectors = DecodeRows(rows.vectors(), positions);
   const bool trains_routing = trial_index >= 1 && trial_index + 1 < trial_count;
   std::vector<EntryProposal> proposals = ProposePrimaries(model);
   CopyChooser chooser(options.metric, inputs, proposals);
   QueryMeanBuilder gainers = chooser.MakeMeanBuilder();
-  chooser.ProposeCopies(chosen_rows, DecodeRows(rows.vectors(), positions),
-                        trains_routing ? &gainers : nullptr);
+  chooser.ProposeCopies(chosen_rows, vectors, trains_routing ? &gainers : nullptr);
   std::ranges::stable_sort(proposals, {}, &EntryProposal::row);
 
   Trial trial;
-  trial.choices.mutable_list_counts()->Resize(
-      hwy::DivCeil(model.primary_lists_size(), options.sample_stride), 0);
+  if (RoutesQueries(trial_index + 1)) {
+    std::vector<uint32_t> sample;
+    std::vector<uint32_t> sampled_rows;
+    const size_t step = std::max(1U, options.sample_stride / kTrialStride);
+    for (size_t i = 0; i < chosen_rows.size(); i += step) {
+      sample.push_back(i);
+      sampled_rows.push_back(chosen_rows[i]);
+    }
+    trial.measurer = chooser.MakeMeasurer(sampled_rows, GatherRows(vectors, sample));
+  }
   std::map<ListId, uint32_t> entry_counts;
   for (const EntryProposal& proposal : proposals) {
     if (proposal.is_primary || is_counted(proposal.row)) {
       entry_counts[proposal.list] += proposal.is_primary ? 1 : kTrialStride;
     }
-    if (!is_sampled(proposal.row)) continue;
-    ++(*trial.choices.mutable_list_counts())[proposal.row / options.sample_stride];
-    trial.choices.add_lists(proposal.list.Pack());
   }
   for (const auto& [list, entry_count] : entry_counts) {
     trial.demands[list.partition].add_lists(list.index);
     trial.demands[list.partition].add_entry_counts(entry_count);
+  }
+  if (trial_index + 1 == trial_count) {
+    *trial.demands[model.partition()].mutable_parent_fits() = chooser.FitParentCells();
   }
   if (!trains_routing) return trial;
 

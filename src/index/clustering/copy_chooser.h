@@ -6,11 +6,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "flashvec/internal/clustering.pb.h"
 #include "index/clustering/clustering_options.h"
 #include "index/clustering/query_exchange.h"
+#include "index/clustering/query_measurement.h"
 #include "index/types.h"
 #include "util/matrix.h"
 
@@ -39,12 +41,13 @@ struct ChoiceInputs {
 pb::RowSubset SelectTrialRows(const pb::ListModel& model, MatrixView vectors);
 
 struct Trial {
-  ByPartition<pb::CopyDemand> demands;  // For the neighbors.
-  pb::SampledChoices choices;
+  ByPartition<pb::CopyDemand> demands;    // For the neighbors.
+  std::optional<QueryMeasurer> measurer;  // If RoutesQueries follows.
 };
 
 // Chooses lists for about an eighth of the SelectTrialRows `rows`. All but the first
-// and the last of the `trial_count` trials also train the routing.
+// and the last of the `trial_count` trials also train the routing of the lists, and the last
+// that of their groups.
 Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
                const pb::RowSubset& rows, uint32_t trial_index, uint32_t trial_count);
 

@@ -7,6 +7,8 @@
 
 #include <absl/log/check.h>
 
+#include "index/clustering/nearby_lists.h"
+#include "index/clustering/parent_fit.h"
 #include "index/clustering/routing_shift.h"
 #include "index/clustering/row_demand.h"
 #include "index/kernels/kmeans.h"
@@ -201,25 +203,29 @@ std::vector<std::vector<uint32_t>> AcceptProposals(std::span<const EntryProposal
 // Sets the group blocks and the router section of `layout`. The cells and `primary_counts` describe
 // the lists of `partition`, and `group_ends` has the index past the last list of each group.
 void EncodeRoutingData(Metric metric, uint32_t partition, const Cells& cells,
-                       const Cells& untrained_cells, std::span<const uint16_t> primary_counts,
+                       const pb::ParentFits& fits, std::span<const uint16_t> primary_counts,
                        std::span<const uint32_t> group_ends, PartitionLayout& layout) {
   const PairFunction function = GetPairFunction(metric);
   Cells groups(cells.centroids.dimension());
   std::vector<uint32_t> group_primary_counts;
   uint32_t first_list = 0;
-  for (const uint32_t end : group_ends) {
+  for (int group = 0; const uint32_t end : group_ends) {
+    const pb::ParentFit& fit =
+        group < fits.groups_size() ? fits.groups(group++) : pb::ParentFit::default_instance();
     if (end == first_list) continue;
     std::vector<uint32_t> indices(end - first_list);
     std::iota(indices.begin(), indices.end(), first_list);
     const Cells lists = cells.Gather(indices);
     const std::vector counts(primary_counts.begin() + first_list, primary_counts.begin() + end);
-    AppendTrainedParentCell(function, lists, untrained_cells.Gather(indices), groups);
+    AppendFittedCell(function, fit, lists, lists, groups);
     group_primary_counts.push_back(std::reduce(counts.begin(), counts.end(), 0U));
     layout.group_blocks.push_back(
         GroupBlock({partition, first_list}, CentroidBlock(function, lists), counts).Serialize());
     first_list = end;
   }
-  layout.router_section = EncodeRouterSection(metric, groups, group_primary_counts);
+  Cells parent(cells.centroids.dimension());
+  if (groups.size() > 0) AppendFittedCell(function, fits.partition(), cells, groups, parent);
+  layout.router_section = EncodeRouterSection(metric, groups, group_primary_counts, &parent);
 }
 
 }  // namespace
@@ -256,6 +262,12 @@ ClusteredPartition ClusterPartition(const ClusteringOptions& options, const Part
   return result;
 }
 
+QueryMeasurer MakeInitialMeasurer(const ClusteredPartition& clustered, SampleScanner sample) {
+  const uint32_t partition = clustered.model.partition();
+  const NearbyLists lists(sample.space(), {&partition, 1}, {{partition, clustered.state}});
+  return {partition, std::move(sample), lists.vectors, lists.ids.size()};
+}
+
 PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel& model,
                           const pb::RoutingShifts& shifts, std::span<const EntryProposal> proposals,
                           MatrixView vectors) {
@@ -274,10 +286,9 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel&
     }
     primary_counts.push_back(primaries[list].size());
   }
-  const Cells untrained_cells = MakeCells(options.metric, model, vectors, primaries, entries);
-  Cells cells = untrained_cells;
+  Cells cells = MakeCells(options.metric, model, vectors, primaries, entries);
   ShiftCells(model, shifts, cells);
-  EncodeRoutingData(options.metric, model.partition(), cells, untrained_cells, primary_counts,
+  EncodeRoutingData(options.metric, model.partition(), cells, shifts.parent_fits(), primary_counts,
                     group_ends, layout);
   return layout;
 }

@@ -4,13 +4,15 @@
 //
 //   1. AssignQueryOwners    Sends each training query to a partition.
 //   2. SampleRows           Publishes a sample of the partition's rows.
-//   3. SearchSamples        Finds the reach of each query, and tells the partitions within it.
+//   3. SearchSamples        Bounds the reach of each query, and tells the partitions within it.
 //   4. ClusterPartition     Measures each row's demand, and clusters the rows into lists. Hot rows
 //                           get lists with room for copies; cold ones fill lists of their own.
-//   5. RouteQueries         Finds the lists that each query reads.
+//      QueryMeasurer        Tells each query the scores of its results and of the lists there.
+//   5. RouteQueries         Finds how far each query reads.
 //      UpdatePrices         Sets a price for each list at which its demand just exceeds its room.
 //      TrainRouting         Turns each list toward the queries that gained from it.
-//   6. RunTrial             Estimates the demand at those prices. Repeats with step 5.
+//   6. RunTrial             Estimates the demand at those prices. Repeats with step 5,
+//                           sometimes after measuring the queries again.
 //   7. ProposeListEntries   Offers each row to the lists that its queries read.
 //   8. FillLists            Accepts the best offers, and makes the routing data.
 //
@@ -58,6 +60,9 @@ struct ClusteredPartition {
 ClusteredPartition ClusterPartition(const ClusteringOptions& options, const PartitionTree& tree,
                                     uint32_t partition, MatrixView vectors,
                                     const ReceivedQueries& queries, double query_weight_per_row);
+
+// Returns what measures the queries for the first RouteQueries. `sample` is from MakeSampleScanner.
+QueryMeasurer MakeInitialMeasurer(const ClusteredPartition& clustered, SampleScanner sample);
 
 // `proposals` are all those for the lists of `model`, in a reproducible order, with `row`
 // renumbered to index `vectors`.

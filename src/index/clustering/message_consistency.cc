@@ -18,9 +18,22 @@ bool AreAllBelow(std::span<const uint32_t> indices, int64_t count) {
   return std::ranges::all_of(indices, [&](int64_t index) { return index < count; });
 }
 
+bool AreFinite(std::span<const float> values) {
+  return std::ranges::all_of(values, [](float value) { return std::isfinite(value); });
+}
+
 bool AreFiniteAndNonnegative(std::span<const float> values) {
   return std::ranges::all_of(values,
                              [](float value) { return value >= 0 && std::isfinite(value); });
+}
+
+bool HasListCounts(const pb::ListModel& model, const pb::ParentFits& fits) {
+  const auto has_size = [](const pb::ParentFit& fit, uint32_t list_count) {
+    return fit.weights().empty() || std::cmp_equal(fit.weights_size(), list_count);
+  };
+  return has_size(fits.partition(), model.hot_list_count()) &&
+         std::ranges::mismatch(fits.groups(), model.group_sizes(), has_size).in1 ==
+             fits.groups().end();
 }
 
 bool IsConsistent(const pb::QuantizedRows& rows, int64_t dimension) {
@@ -30,15 +43,15 @@ bool IsConsistent(const pb::QuantizedRows& rows, int64_t dimension) {
 
 bool IsConsistent(const pb::TrainingQueries& queries) {
   const int count = queries.weights_size();
-  const int routed_count = queries.route_lists().empty() ? 0 : count;
+  const int routed_count = queries.route_partitions().empty() ? 0 : count;
   return queries.vectors().scales_size() == count && HasFiniteValues(queries.vectors()) &&
          queries.result_ramps().starts_size() == count &&
          queries.result_ramps().ends_size() == count &&
          queries.read_ramps().starts_size() == routed_count &&
          queries.read_ramps().ends_size() == routed_count &&
          queries.difficulties_size() == routed_count &&
-         (queries.route_lists().empty() || (count > 0 && queries.route_lists_size() % count == 0 &&
-                                            !queries.route_partitions().empty()));
+         (queries.route_partitions().empty() ||
+          (count > 0 && queries.route_partitions_size() % count == 0));
 }
 
 bool IsConsistent(const pb::ListState& state) {
@@ -56,10 +69,14 @@ bool IsConsistent(const pb::ListModel& model, int dimension) {
          AreAllBelow(model.needed_rows(), model.primary_lists_size());
 }
 
-bool IsConsistent(const pb::SampledResults& results, int dimension) {
-  if (results.rows().empty()) return results.subsets().empty();
-  return results.center_size() == dimension && !results.partitions().empty() &&
-         results.result_partitions_size() == results.subsets_size();
+bool IsConsistent(const pb::QueryMeasurements& measurements) {
+  // 32 ranks cover more lists than a partition can have.
+  return measurements.result_counts_size() == measurements.indices_size() &&
+         measurements.list_score_counts_size() == measurements.indices_size() &&
+         SumCounts(measurements.result_counts()) == measurements.result_scores_size() &&
+         SumCounts(measurements.list_score_counts()) == measurements.list_scores_size() &&
+         AreAllBelow(measurements.list_score_counts(), 32) &&
+         AreFinite(measurements.result_scores()) && AreFinite(measurements.list_scores());
 }
 
 }  // namespace
@@ -76,10 +93,13 @@ bool IsConsistentClusteringMessage(const google::protobuf::Message& message, int
     return IsConsistent(*model, dimension);
   }
   if (const auto* results = DynamicCastMessage<pb::SampledResults>(&message)) {
-    return IsConsistent(*results, dimension);
+    return results->result_partitions_size() == results->subsets_size();
   }
-  if (const auto* choices = DynamicCastMessage<pb::SampledChoices>(&message)) {
-    return SumCounts(choices->list_counts()) == choices->lists_size();
+  if (const auto* subset = DynamicCastMessage<pb::QuerySubset>(&message)) {
+    return !subset->has_queries() || subset->queries().weights_size() == subset->indices_size();
+  }
+  if (const auto* measurements = DynamicCastMessage<pb::QueryMeasurements>(&message)) {
+    return IsConsistent(*measurements);
   }
   if (const auto* demand = DynamicCastMessage<pb::CopyDemand>(&message)) {
     return demand->entry_counts_size() == demand->lists_size() &&
@@ -95,6 +115,9 @@ bool IsConsistentClusteringMessage(const google::protobuf::Message& message, int
            means->means().scales_size() == means->lists_size() &&
            AreFiniteAndNonnegative(means->weights());
   }
+  if (const auto* fit = DynamicCastMessage<pb::ParentFit>(&message)) {
+    return AreFiniteAndNonnegative(fit->weights()) && std::isfinite(fit->gap());
+  }
   if (const auto* shifts = DynamicCastMessage<pb::RoutingShifts>(&message)) {
     return shifts->centroids().scales_size() == shifts->biases_size();
   }
@@ -102,40 +125,21 @@ bool IsConsistentClusteringMessage(const google::protobuf::Message& message, int
 }
 
 bool HasFiniteValues(const pb::QuantizedRows& rows) {
-  const auto is_finite = [](float value) { return std::isfinite(value); };
-  return rows.scales().empty() || (std::ranges::all_of(rows.center(), is_finite) &&
-                                   std::ranges::all_of(rows.scales(), is_finite));
+  return rows.scales().empty() || (AreFinite(rows.center()) && AreFinite(rows.scales()));
 }
 
 bool IsSubsetOfQueries(const pb::QuerySubset& subset, const pb::TrainingQueries& queries) {
   return AreAllBelow(subset.indices(), queries.weights_size());
 }
 
-bool CanRouteQueries(const pb::SampledResults& results, const ByPartition<pb::ListState>& states,
-                     const ByPartition<pb::SampledChoices>& choices,
-                     const pb::TrainingQueries& queries) {
-  if (results.subsets().empty()) return true;
-  int64_t list_count = 0;
-  int64_t sampled_row_count = 0;
-  for (const uint32_t partition : results.partitions()) {
-    list_count += states.at(partition).biases_size();
-    if (choices.empty()) continue;
-    sampled_row_count += choices.at(partition).list_counts_size();
-  }
-  // The center is a mean of rows, apart from rounding.
-  const auto is_in_range = [](float value) {
-    return std::abs(value) <= 2 * kMaxComponentMagnitude;
-  };
-  return list_count > 0 && !queries.weights().empty() &&
-         results.rows_size() >= queries.weights_size() &&
-         std::ranges::all_of(results.center(), is_in_range) &&
-         (choices.empty() || AreAllBelow(results.rows(), sampled_row_count));
+bool HasQueries(const pb::TrainingQueries& queries, const pb::QueryMeasurements& measurements) {
+  return AreAllBelow(measurements.indices(), queries.weights_size());
 }
 
 bool HaveRoutesOfOneLength(const ReceivedQueries& queries) {
   int first_length = 0;
   for (const auto& [owner, subset] : queries.subsets()) {
-    const int length = subset.queries().route_lists_size() / subset.queries().weights_size();
+    const int length = subset.queries().route_partitions_size() / subset.queries().weights_size();
     if (first_length == 0) first_length = length;
     if (length == 0 || length != first_length) return false;
   }
@@ -155,7 +159,8 @@ bool HasLists(const pb::ListModel& model, std::span<const pb::CopyDemand> demand
 }
 
 bool HasLists(const pb::ListModel& model, const pb::RoutingShifts& shifts) {
-  return shifts.biases().empty() || shifts.biases_size() == SumCounts(model.group_sizes());
+  return (shifts.biases().empty() || shifts.biases_size() == SumCounts(model.group_sizes())) &&
+         HasListCounts(model, shifts.parent_fits());
 }
 
 bool HasRows(const pb::ListModel& model, const pb::RowSubset& rows) {

@@ -19,13 +19,11 @@ bool IsConsistentClusteringMessage(const google::protobuf::Message& message, int
 // For the samples of SearchSamples.
 bool HasFiniteValues(const pb::QuantizedRows& rows);
 
-// For DivideQueries and ReceivedQueries::Add.
+// For DivideQueries and SelectQueries.
 bool IsSubsetOfQueries(const pb::QuerySubset& subset, const pb::TrainingQueries& queries);
 
 // For RouteQueries.
-bool CanRouteQueries(const pb::SampledResults& results, const ByPartition<pb::ListState>& states,
-                     const ByPartition<pb::SampledChoices>& choices,
-                     const pb::TrainingQueries& queries);
+bool HasQueries(const pb::TrainingQueries& queries, const pb::QueryMeasurements& measurements);
 
 // For FindNeighbors, RunTrial and ProposeListEntries.
 bool HaveRoutesOfOneLength(const ReceivedQueries& queries);

@@ -256,15 +256,22 @@ std::vector<uint32_t> PartitionTree::AssignQueryOwners(MatrixView queries) const
   return owners;
 }
 
+std::vector<uint32_t> PartitionTree::FindResultPartitions(std::span<const float> query,
+                                                          size_t count) const {
+  thread_local CentroidTree::SearchState state;
+  const auto leaves = trees_->GetQueryTree().FindLeaves(query, count, state);
+  std::vector<uint32_t> partitions(leaves.size());
+  std::ranges::transform(leaves, partitions.begin(), &ScoredLeaf::leaf);
+  return partitions;
+}
+
 PartitionVotes PartitionTree::VoteForPartitions(MatrixView queries, uint32_t vote_count) const {
-  CentroidTree::SearchState state;
   PartitionVotes votes;
   const size_t voter_count = std::min(kVotingVectorCount, queries.row_count());
   for (size_t voter = 0; voter < voter_count; ++voter) {
     const auto query = queries.row(voter * queries.row_count() / voter_count);
-    uint32_t rank = 0;
-    for (const ScoredLeaf& best : trees_->GetQueryTree().FindLeaves(query, vote_count, state)) {
-      votes[best.leaf] += vote_count / ++rank;
+    for (uint32_t rank = 0; const uint32_t partition : FindResultPartitions(query, vote_count)) {
+      votes[partition] += vote_count / ++rank;
     }
   }
   return votes;

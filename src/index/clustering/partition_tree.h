@@ -72,6 +72,10 @@ class PartitionTree {
   // that similar queries get too.
   std::vector<uint32_t> AssignQueryOwners(MatrixView queries) const;
 
+  // Returns the `count` partitions that most likely hold the results of the routing query `query`,
+  // best first.
+  std::vector<uint32_t> FindResultPartitions(std::span<const float> query, size_t count) const;
+
   // A sample of the routing queries `queries` votes for the `vote_count` partitions with their best
   // results each.
   PartitionVotes VoteForPartitions(MatrixView queries, uint32_t vote_count) const;

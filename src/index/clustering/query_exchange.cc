@@ -1,6 +1,7 @@
 #include "index/clustering/query_exchange.h"
 
-#include <span>
+#include <algorithm>
+#include <ranges>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -22,13 +23,38 @@ std::string_view GetCodes(const pb::QuantizedRows& rows, uint32_t row) {
 }
 
 // The sample of a larger stride is part of that of a smaller one.
-std::vector<uint32_t> SampleIndices(const pb::TrainingQueries& queries,
-                                    std::span<const uint32_t> indices, uint32_t stride) {
-  std::vector<uint32_t> sample(indices.begin(), indices.end());
-  std::erase_if(sample, [&](uint32_t index) {
-    return stride > 1 && HashBytes(GetCodes(queries.vectors(), index)) % stride != 0;
+void SampleQueries(uint32_t stride, pb::TrainingQueries& queries) {
+  if (stride == 1) return;
+  std::vector<uint32_t> indices = MakeIndexRange(queries.weights_size());
+  std::erase_if(indices, [&](uint32_t index) {
+    return HashBytes(GetCodes(queries.vectors(), index)) % stride != 0;
   });
-  return sample;
+  queries = SelectQueries(queries, indices);
+}
+
+size_t EstimateTrialMemory(const pb::TrainingQueries& queries) {
+  constexpr size_t kBytesPerComponent = 8;
+  constexpr size_t kOtherBytesPerQuery = 200;
+  return queries.vectors().codes().size() * kBytesPerComponent +
+         queries.weights_size() * kOtherBytesPerQuery;
+}
+
+}  // namespace
+
+void SubsetBuilder::AddQuery(uint32_t query, uint32_t partition, uint32_t result_count) {
+  pb::QuerySubset& subset = subsets_[partition];
+  if (subset.indices().empty() || *subset.indices().rbegin() != query) subset.add_indices(query);
+  subset.set_result_count(subset.result_count() + result_count);
+}
+
+void SubsetBuilder::Finish(pb::SampledResults& results) && {
+  const auto partitions = std::views::keys(subsets_);
+  results.mutable_result_partitions()->Assign(partitions.begin(), partitions.end());
+  std::ranges::sort(*results.mutable_result_partitions());
+  results.clear_subsets();
+  for (const uint32_t partition : results.result_partitions()) {
+    (*results.add_subsets() = std::move(subsets_.at(partition))).set_owner(owner_);
+  }
 }
 
 pb::TrainingQueries SelectQueries(const pb::TrainingQueries& queries,
@@ -55,57 +81,40 @@ pb::TrainingQueries SelectQueries(const pb::TrainingQueries& queries,
   select(queries.vectors().scales(), vectors.mutable_scales());
   select(queries.weights(), result.mutable_weights());
   select(queries.difficulties(), result.mutable_difficulties());
-  select(queries.route_lists(), result.mutable_route_lists());
+  select(queries.route_partitions(), result.mutable_route_partitions());
   select_ramps(queries.result_ramps(), result.mutable_result_ramps());
   select_ramps(queries.read_ramps(), result.mutable_read_ramps());
-  *result.mutable_route_partitions() = queries.route_partitions();
   return result;
 }
 
-// Keeps the sample of `stride`, and returns the memory that a trial needs for it.
-size_t SampleQueries(uint32_t stride, pb::TrainingQueries& queries) {
-  constexpr size_t kBytesPerComponent = 8;
-  constexpr size_t kOtherBytesPerQuery = 200;
-  const auto indices = SampleIndices(queries, MakeIndexRange(queries.weights_size()), stride);
-  if (std::ssize(indices) < queries.weights_size()) queries = SelectQueries(queries, indices);
-  return queries.vectors().codes().size() * kBytesPerComponent +
-         indices.size() * kOtherBytesPerQuery;
-}
-
-}  // namespace
-
 ByPartition<pb::QuerySubset> DivideQueries(const pb::TrainingQueries& queries,
-                                           const pb::SampledResults& results, uint32_t stride) {
+                                           const pb::SampledResults& results) {
   ByPartition<pb::QuerySubset> subsets;
   for (int i = 0; i < results.subsets_size(); ++i) {
-    const std::vector<uint32_t> indices =
-        SampleIndices(queries, results.subsets(i).indices(), stride);
-    if (indices.empty()) continue;
     pb::QuerySubset& subset = subsets[results.result_partitions(i)] = results.subsets(i);
-    subset.clear_indices();
-    if (std::ssize(indices) * kMinOwnedPerSentQuery <= queries.weights_size()) {
-      *subset.mutable_queries() = SelectQueries(queries, indices);
-    } else {
-      subset.mutable_indices()->Assign(indices.begin(), indices.end());
+    if (subset.indices_size() * kMinOwnedPerSentQuery <= queries.weights_size()) {
+      *subset.mutable_queries() = SelectQueries(queries, subset.indices());
     }
   }
   return subsets;
 }
 
-void ReceivedQueries::Add(pb::QuerySubset subset,
-                          const ByPartition<pb::TrainingQueries>& owned_queries) {
-  if (!subset.has_queries()) {
-    *subset.mutable_queries() = SelectQueries(owned_queries.at(subset.owner()), subset.indices());
-    subset.clear_indices();
-  }
-  byte_count_ += SampleQueries(stride_, *subset.mutable_queries());
+void ReceivedQueries::Add(pb::QuerySubset subset) {
+  pb::TrainingQueries& queries = *subset.mutable_queries();
+  SampleQueries(stride_, queries);
+  if (sample_ != nullptr)
+    queries = SelectQueries(queries, sample_->ListQueriesWithResults(queries));
+  if (queries.weights().empty()) return;
+  byte_count_ += EstimateTrialMemory(queries);
+  subset.clear_indices();
   const uint32_t owner = subset.owner();
-  if (!subset.queries().weights().empty()) subsets_[owner] = std::move(subset);
+  subsets_[owner] = std::move(subset);
   while (byte_count_ > kMaxReceivedBytes) {
     stride_ *= 2;
     byte_count_ = 0;
     for (auto& [key, kept] : subsets_) {
-      byte_count_ += SampleQueries(stride_, *kept.mutable_queries());
+      SampleQueries(stride_, *kept.mutable_queries());
+      byte_count_ += EstimateTrialMemory(kept.queries());
     }
     std::erase_if(subsets_,
                   [](const auto& entry) { return entry.second.queries().weights().empty(); });

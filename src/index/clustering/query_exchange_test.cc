@@ -30,13 +30,9 @@ TEST(QueryExchangeTest, SendsSmallSubsetsAndRefersToLargeOnes) {
     results.add_subsets()->mutable_indices()->Assign(indices.begin(), indices.end());
   }
   const auto subsets = DivideQueries(owned.at(0), results);
-  ReceivedQueries sent;
-  sent.Add(subsets.at(0), /*owned_queries=*/{});
-  EXPECT_THAT(sent.subsets().at(0).queries().weights(), ElementsAre(3, 9));
+  EXPECT_THAT(subsets.at(0).queries().weights(), ElementsAre(3, 9));
   EXPECT_FALSE(subsets.at(1).has_queries());
-  ReceivedQueries referred;
-  referred.Add(subsets.at(1), owned);
-  EXPECT_THAT(referred.subsets().at(0).queries().weights(), ElementsAre(1, 2, 15));
+  EXPECT_THAT(SelectQueries(owned.at(0), subsets.at(1).indices()).weights(), ElementsAre(1, 2, 15));
 }
 
 TEST(QueryExchangeTest, SampleOfManyQueriesIsIndependentOfTheirOrder) {
@@ -48,7 +44,7 @@ TEST(QueryExchangeTest, SampleOfManyQueriesIsIndependentOfTheirOrder) {
   }
   const auto receive_weights = [&] {
     ReceivedQueries received;
-    for (const pb::QuerySubset& subset : subsets) received.Add(subset, {});
+    for (const pb::QuerySubset& subset : subsets) received.Add(subset);
     EXPECT_EQ(received.stride(), 2U);
     std::vector<float> weights;
     for (const auto& [owner, subset] : received.subsets()) {

@@ -1,23 +1,26 @@
 #include "index/clustering/query_routes.h"
 
 #include <algorithm>
-#include <numeric>
-#include <span>
-#include <utility>
+#include <map>
+#include <optional>
+#include <ranges>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
-
-#include "index/clustering/nearby_lists.h"
+#include "index/clustering/query_exchange.h"
+#include "index/clustering/query_measurement.h"
+#include "index/clustering/row_demand.h"
 #include "util/portable_math.h"
+#include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
 
 // The number of lists that a query reads is a guess, and then what it needed in the last trial.
 constexpr double kInitialReadCount = 50;
-// Bounds the lists that are ranked for a query. A result beyond them counts at twice that rank.
-constexpr size_t kMaxRouteLength = 640;
+// Beyond this rank, too many lists are in partitions that have not measured the query.
+constexpr double kMaxMeasuredRank = 640;
+// Bounds the weight of a query.
+constexpr double kMaxReadCount = 1280;
 // The need is the geometric mean over this range of recalls, which is less noisy than one recall.
 constexpr double kMinMeasuredRecall = 0.8;
 constexpr double kMaxMeasuredRecall = 0.95;
@@ -32,120 +35,177 @@ constexpr double kRouteSpread = 0.1;
 constexpr double kReadRampStart = 0.1;
 constexpr double kReadRampEnd = 5;
 
-// Returns for each sampled row of `partitions` the indices in `lists` of the lists that it chose.
-std::vector<std::vector<uint32_t>> IndexChoices(const NearbyLists& lists,
-                                                std::span<const uint32_t> partitions,
-                                                const ByPartition<pb::SampledChoices>& choices) {
-  std::vector<std::vector<uint32_t>> lists_by_row;
-  for (const uint32_t partition : partitions) {
-    auto packed_id = choices.at(partition).lists().begin();
-    for (const uint32_t list_count : choices.at(partition).list_counts()) {
-      std::vector<uint32_t>& indices = lists_by_row.emplace_back();
-      for (uint32_t i = 0; i < list_count; ++i) {
-        const uint32_t index = lists.FindIndex(ListId::Unpack(*packed_id++));
-        if (index < lists.ids.size()) indices.push_back(index);
-      }
+// What one partition has measured for one query.
+struct Measurement {
+  uint32_t partition;
+  std::span<const float> result_scores;
+  std::span<const float> list_scores;
+};
+
+// Returns the measurements of each query, by ascending partition.
+std::vector<std::vector<Measurement>> GroupByQuery(std::span<const pb::QueryMeasurements> messages,
+                                                   size_t query_count) {
+  std::map<uint32_t, const pb::QueryMeasurements*> messages_by_source;
+  for (const auto& message : messages) messages_by_source[message.source()] = &message;
+  std::vector<std::vector<Measurement>> measurements(query_count);
+  for (const auto& [source, message] : messages_by_source) {
+    std::span<const float> results = message->result_scores();
+    std::span<const float> lists = message->list_scores();
+    for (int i = 0; i < message->indices_size(); ++i) {
+      measurements[message->indices(i)].push_back({source, results.first(message->result_counts(i)),
+                                                   lists.first(message->list_score_counts(i))});
+      results = results.subspan(message->result_counts(i));
+      lists = lists.subspan(message->list_score_counts(i));
     }
   }
-  return lists_by_row;
+  return measurements;
 }
 
-// Finds how many lists of its route a query must read.
-class ReadCounter {
- public:
-  ReadCounter(std::vector<std::vector<uint32_t>> lists_by_row, size_t list_count)
-      : lists_by_row_(std::move(lists_by_row)), rank_by_list_(list_count, UINT32_MAX) {}
+// Returns the result scores in ascending order, each with its partition.
+std::vector<std::pair<float, uint32_t>> MergeResults(std::span<const Measurement> measurements) {
+  std::vector<std::pair<float, uint32_t>> results;
+  for (const Measurement& measurement : measurements) {
+    for (const float score : measurement.result_scores) {
+      results.emplace_back(score, measurement.partition);
+    }
+  }
+  std::ranges::sort(results);
+  return results;
+}
 
-  double CountReads(std::span<const Match> route, std::span<const uint32_t> result_rows) {
-    for (uint32_t rank = 0; const Match& list : route) rank_by_list_[list.index] = ++rank;
-    std::vector<uint32_t> ranks;
-    for (const uint32_t row : result_rows) {
-      uint32_t& rank = ranks.emplace_back(UINT32_MAX);
-      for (const uint32_t list : lists_by_row_[row]) rank = std::min(rank, rank_by_list_[list]);
+// The owner has searched only some partitions, so its ramps may end too late, and most of the other
+// partitions that it has asked have no result.
+void CorrectResults(std::span<const std::vector<Measurement>> measurements,
+                    pb::SampledResults& results, pb::TrainingQueries& queries) {
+  if (results.subsets().empty()) return;
+  SubsetBuilder subsets(results.subsets(0).owner());
+  for (uint32_t query = 0; query < measurements.size(); ++query) {
+    const auto merged = MergeResults(measurements[query]);
+    if (merged.size() > results.end_rank()) {
+      pb::ScoreRamps& ramps = *queries.mutable_result_ramps();
+      ramps.set_starts(query, merged[GetResultRampStart(results.end_rank())].first);
+      ramps.set_ends(query, merged[results.end_rank()].first);
     }
-    for (const Match& list : route) rank_by_list_[list.index] = UINT32_MAX;
-    std::ranges::sort(ranks);
-    const auto first = static_cast<size_t>(ranks.size() * kMinMeasuredRecall);
-    const auto last = static_cast<size_t>(ranks.size() * kMaxMeasuredRecall);
-    double log_sum = 0;
-    for (size_t i = first; i <= last; ++i) {
-      log_sum += PortableLog2(std::min<double>(ranks[i], 2 * route.size()));
+    for (const auto& [score, partition] : merged | std::views::take(kSearchDepth)) {
+      subsets.AddQuery(query, partition, /*result_count=*/1);
     }
-    return PortableExp2(log_sum / (last - first + 1));
+  }
+  std::move(subsets).Finish(results);
+}
+
+// Converts between the scores and the ranks of one query's lists.
+class Route {
+ public:
+  explicit Route(std::span<const Measurement> measurements) {
+    for (const Measurement& measurement : measurements) {
+      size_t previous_rank = 0;
+      for (size_t rank = 1; const float score : measurement.list_scores) {
+        const size_t next_rank = GetNextMeasuredRank(rank);
+        // Until the points are sorted, `rank` is the number of lists that the score stands for.
+        points_.push_back({score, measurement.partition, (next_rank - previous_rank) / 2.0});
+        previous_rank = std::exchange(rank, next_rank);
+      }
+    }
+    std::ranges::sort(points_);
+    double count = 0;
+    for (Point& point : points_) {
+      count += point.rank;
+      point.rank = count - (point.rank + 1) / 2;
+    }
+    std::erase_if(points_, [](const Point& point) { return point.rank > kMaxMeasuredRank; });
+    if (points_.empty()) points_.emplace_back();
+    // Beyond the last point, scores are taken to grow with the logarithm of the rank.
+    score_per_doubling_ = points_.back().score - GetScore(points_.back().rank / 2);
+  }
+
+  float GetScore(double rank) const {
+    const auto next = std::ranges::lower_bound(points_, rank, {}, &Point::rank);
+    if (next == points_.begin()) return next->score;
+    const Point& previous = next[-1];
+    if (next == points_.end()) {
+      return previous.score + score_per_doubling_ * PortableLog2((rank + 1) / (previous.rank + 1));
+    }
+    return previous.score +
+           (next->score - previous.score) * (rank - previous.rank) / (next->rank - previous.rank);
+  }
+
+  // Returns the binary logarithm of the number of lists up to `score`.
+  double GetLogListCount(float score) const {
+    const auto next = std::ranges::lower_bound(points_, score, {}, &Point::score);
+    if (next != points_.end()) return PortableLog2(next->rank + 1);
+    return PortableLog2(points_.back().rank + 1) +
+           std::min(1.0F, (score - points_.back().score) / std::max(score_per_doubling_, 1e-30F));
+  }
+
+  uint32_t GetPartition(double rank) const {
+    return std::ranges::lower_bound(points_, std::min(rank, points_.back().rank), {}, &Point::rank)
+        ->partition;
   }
 
  private:
-  const std::vector<std::vector<uint32_t>> lists_by_row_;
-  std::vector<uint32_t> rank_by_list_;
+  struct Point {
+    float score = 0;
+    uint32_t partition = 0;
+    double rank = 0;  // From 0.
+
+    auto operator<=>(const Point&) const = default;
+  };
+
+  std::vector<Point> points_;
+  float score_per_doubling_ = 0;
 };
 
-using Route = std::vector<Match>;
-
-// Returns the binary logarithm of each query's measured read count, relative to kInitialReadCount.
-std::vector<double> MeasureReadCounts(std::span<const Route> routes,
-                                      std::span<const uint32_t> result_rows, ReadCounter counter) {
-  const size_t result_count = result_rows.size() / routes.size();
-  std::vector<double> log_ratios;
-  for (const Route& route : routes) {
-    const auto rows = result_rows.subspan(log_ratios.size() * result_count, result_count);
-    log_ratios.push_back(PortableLog2(counter.CountReads(route, rows) / kInitialReadCount));
-  }
-  return log_ratios;
-}
-
-// Beyond the end of `route`, scores are taken to grow with the logarithm of the rank.
-float GetScoreAtRank(const Route& route, double rank) {
-  if (rank < route.size()) return route[rank].score;
-  return route.back().score +
-         (route.back().score - route[route.size() / 2].score) * PortableLog2(rank / route.size());
+// Returns the binary logarithm of a query's measured read count, relative to kInitialReadCount.
+std::optional<double> MeasureReadCount(const Route& route,
+                                       std::span<const Measurement> measurements) {
+  const auto results = MergeResults(measurements);
+  if (results.empty()) return std::nullopt;
+  const auto first = static_cast<size_t>(results.size() * kMinMeasuredRecall);
+  const auto last = static_cast<size_t>(results.size() * kMaxMeasuredRecall);
+  double log_sum = 0;
+  for (size_t i = first; i <= last; ++i) log_sum += route.GetLogListCount(results[i].first);
+  return std::min(log_sum / (last - first + 1), PortableLog2(kMaxReadCount)) -
+         PortableLog2(kInitialReadCount);
 }
 
 }  // namespace
 
-void RouteQueries(Metric metric, const pb::SampledResults& results,
-                  const ByPartition<pb::ListState>& states,
-                  const ByPartition<pb::SampledChoices>& choices, pb::TrainingQueries& queries) {
-  if (results.subsets().empty()) return;
-  const ScoreSpace space(metric, results.center());
-  const NearbyLists lists(space, results.partitions(), states);
-  ByteVectors probes;
-  space.AppendQueries(DecodeRows(queries.vectors()), probes);
+void RouteQueries(uint32_t trial_count, std::span<const pb::QueryMeasurements> measurements,
+                  pb::SampledResults& results, pb::TrainingQueries& queries) {
+  const auto measurements_by_query = GroupByQuery(measurements, queries.weights_size());
+  if (trial_count == 0) CorrectResults(measurements_by_query, results, queries);
   std::vector<Route> routes;
-  ByteScanner(lists.vectors)
-      .FindBest(probes, MakeIndexRange(probes.size()),
-                choices.empty() ? kReadRampEnd * kInitialReadCount : kMaxRouteLength,
-                [&](size_t, std::span<const Match> route) {
-                  routes.emplace_back(route.begin(), route.end());
-                });
-  const std::vector<double> log_ratios =
-      choices.empty() ? std::vector<double>(routes.size())
-                      : MeasureReadCounts(
-                            routes, results.rows(),
-                            {IndexChoices(lists, results.partitions(), choices), lists.ids.size()});
-  const double mean = std::accumulate(log_ratios.begin(), log_ratios.end(), 0.0) / routes.size();
-
-  *queries.mutable_route_partitions() = results.partitions();
-  absl::flat_hash_map<uint32_t, uint32_t> positions;
-  for (const uint32_t partition : results.partitions()) {
-    positions.emplace(partition, positions.size());
+  std::vector<std::optional<double>> log_ratios;
+  SampleMoments moments;
+  for (const std::vector<Measurement>& measured : measurements_by_query) {
+    const Route& route = routes.emplace_back(measured);
+    log_ratios.push_back(trial_count == 0 ? std::nullopt : MeasureReadCount(route, measured));
+    if (log_ratios.back()) moments.AddValue(*log_ratios.back());
   }
+  const double mean = moments.count() > 0 ? moments.GetMean() : 0;
+  uint64_t list_count = 0;
+  for (const auto& message : measurements) list_count += message.list_count();
+  // In a small index, a query that read everything would not tell the lists apart.
+  const uint64_t max_rank = list_count / 6 + 1;
+
+  queries.clear_difficulties();
+  queries.clear_read_ramps();
+  queries.clear_route_partitions();
   for (size_t query = 0; query < routes.size(); ++query) {
     const Route& route = routes[query];
     // A further result saves a query reads in proportion to those that it needs.
-    const double difficulty = PortableExp2(mean + kOwnShare * (log_ratios[query] - mean));
+    const double difficulty =
+        PortableExp2(mean + kOwnShare * (log_ratios[query].value_or(mean) - mean));
     queries.add_difficulties(difficulty);
-    const double read_count = (choices.empty() ? 1 : kReadScale) * kInitialReadCount * difficulty;
-    // In a small index, a query that read everything would not tell the lists apart.
-    const size_t max_rank = std::min(lists.ids.size() - 1, lists.ids.size() / 6 + 1);
+    const double read_count = (trial_count == 0 ? 1 : kReadScale) * kInitialReadCount * difficulty;
     const double end_rank = std::min<double>(kReadRampEnd * read_count, max_rank);
     queries.mutable_read_ramps()->add_starts(
-        GetScoreAtRank(route, end_rank * kReadRampStart / kReadRampEnd));
-    queries.mutable_read_ramps()->add_ends(GetScoreAtRank(route, end_rank));
+        route.GetScore(end_rank * kReadRampStart / kReadRampEnd));
+    queries.mutable_read_ramps()->add_ends(route.GetScore(end_rank));
     for (size_t i = 0; i < kRouteListCount; ++i) {
       const double share = static_cast<double>(i) / kRouteListCount;
-      const double rank = std::min(end_rank, i + share * share * kRouteSpread * end_rank);
-      const ListId id = lists.ids[route[rank].index];
-      queries.add_route_lists(id.index * positions.size() + positions.at(id.partition));
+      queries.add_route_partitions(
+          route.GetPartition(std::min(end_rank, i + share * share * kRouteSpread * end_rank)));
     }
   }
 }

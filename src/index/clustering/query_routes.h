@@ -3,20 +3,19 @@
 
 #include <bit>
 #include <cstdint>
+#include <span>
 
 #include "flashvec/internal/clustering.pb.h"
-#include "index/clustering/clustering_options.h"
 
 namespace flashvec {
 
 // Whether the queries are routed after `trial_count` trials. Their needs change less and less.
 inline bool RoutesQueries(uint32_t trial_count) { return std::has_single_bit(trial_count + 1); }
 
-// Sets how far each of a partition's `queries` reads: until it finds most of its `results` in the
-// lists that they chose in the last trial. `states` and `choices` have `results.partitions`, except
-// that `choices` is empty before the first trial.
-void RouteQueries(Metric metric, const pb::SampledResults& results,
-                  const ByPartition<pb::ListState>& states,
-                  const ByPartition<pb::SampledChoices>& choices, pb::TrainingQueries& queries);
+// Sets how far each of a partition's `queries` reads: until it finds most of its results in the
+// lists that they chose in the last trial. `measurements` are all for those queries, in any order.
+// If `trial_count` is 0, they first correct the result ramps and `results`.
+void RouteQueries(uint32_t trial_count, std::span<const pb::QueryMeasurements> measurements,
+                  pb::SampledResults& results, pb::TrainingQueries& queries);
 
 }  // namespace flashvec

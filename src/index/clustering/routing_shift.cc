@@ -10,8 +10,8 @@
 namespace flashvec {
 namespace {
 
-// All lists move at once, so a full step overshoots.
-constexpr float kMaxStepSize = 0.6F;
+// All lists move at once, and compete for the same queries.
+constexpr float kMaxStepSize = 0.3F;
 // Later steps are smaller, so that the noise of the samples averages out and the prices settle.
 constexpr double kStepsPerHalving = 6;
 // A step changes the readers' scores in proportion to their variance. It diverges unless that
@@ -94,6 +94,9 @@ float GetGainPerRead(std::span<const pb::PartitionEdge> neighbors,
 void TrainRouting(Metric metric, const pb::ListModel& model,
                   std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts,
                   pb::ListState& state) {
+  for (const pb::CopyDemand& demand : demands) {
+    if (demand.has_parent_fits()) *shifts.mutable_parent_fits() = demand.parent_fits();
+  }
   const auto own = std::ranges::find_if(demands, &pb::CopyDemand::has_readers);
   if (own == demands.end() || own->readers().lists().empty()) return;
   const pb::QueryMeans& readers = own->readers();

@@ -51,7 +51,7 @@ float GetGainPerRead(std::span<const pb::PartitionEdge> neighbors,
                      const ByPartition<pb::ListState>& states);
 
 // Applies a step to `state` and `shifts`, if `demands`, all that a trial sent to one partition in
-// any order, have the means for one.
+// any order, have the means for one. Keeps their parent fits, if any.
 void TrainRouting(Metric metric, const pb::ListModel& model,
                   std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts,
                   pb::ListState& state);

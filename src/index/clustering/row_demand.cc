@@ -7,13 +7,6 @@
 namespace flashvec {
 namespace {
 
-// The depth is 0 at the end of a result ramp and 1 at its start. Scores grow with the logarithm of
-// the rank.
-float GetResultDepth(double sampled_rank) {
-  return PortableLog2(kResultRampEnd / sampled_rank) /
-         PortableLog2(static_cast<double>(kResultRampEnd) / kResultRampStart);
-}
-
 // The best results count most, since a query with a small k needs them in its first few lists.
 float GetResultValue(float depth) {
   depth = std::min(depth, 1.5F);
@@ -30,6 +23,11 @@ float GetValueScale() {
 }
 
 }  // namespace
+
+float GetResultDepth(double sampled_rank) {
+  return PortableLog2(kResultRampEnd / sampled_rank) /
+         PortableLog2(static_cast<double>(kResultRampEnd) / kResultRampStart);
+}
 
 float GetRampSlope(const pb::ScoreRamps& ramps, size_t index) {
   return -1 / std::max(ramps.ends(index) - ramps.starts(index), 1e-30F);

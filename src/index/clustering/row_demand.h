@@ -19,6 +19,18 @@ namespace flashvec {
 inline constexpr size_t kResultRampStart = 5;
 inline constexpr size_t kResultRampEnd = 192;
 
+// The start of a ramp that ends at `end_rank`, which is below kResultRampEnd in a small index.
+constexpr size_t GetResultRampStart(size_t end_rank) {
+  return kResultRampStart * end_rank / kResultRampEnd;
+}
+
+// A partition with no sampled row up to this rank is unlikely to hold a result.
+inline constexpr size_t kSearchDepth = 224;
+
+// The depth is 0 at the end of a result ramp and 1 at its start. Scores grow with the logarithm of
+// the rank.
+float GetResultDepth(double sampled_rank);
+
 // The factor that turns a score minus the end of the ramp at `index` into its probability.
 float GetRampSlope(const pb::ScoreRamps& ramps, size_t index);
 

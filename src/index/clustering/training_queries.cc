@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "index/clustering/query_exchange.h"
 #include "index/clustering/query_synthesis.h"
 #include "index/clustering/row_demand.h"
 #include "index/clustering/score_space.h"
@@ -22,7 +23,6 @@ constexpr float kLoggedQueryWeight = 2;
 constexpr float kSyntheticQueryWeight = 1.5F;
 // Of each kind of query that a partition owns, in vector components.
 constexpr size_t kMaxOwnedValueCount = 524288;
-constexpr size_t kMaxSearchedPartitionCount = 256;
 // The limits of the long rows: for the components of their sample, and for their share of all rows.
 constexpr double kMaxLongValueCount = 8'000'000;
 constexpr double kMaxLongRowShare = 0.1;
@@ -31,10 +31,6 @@ constexpr double kMaxLongRowShare = 0.1;
 constexpr size_t kStandInsPerNeededRow = 4;
 constexpr size_t kBatchSize = 96;
 
-// A partition with no sampled row up to this rank is unlikely to hold a result.
-constexpr size_t kSearchDepth = 224;
-// The results by which a query measures how many lists it needs.
-constexpr size_t kMeasuredResultCount = 96;
 // Below this squared distance for each component, in quantization steps, scores are mostly noise.
 constexpr float kMinSquaredSteps = 2;
 
@@ -52,65 +48,20 @@ struct SampledRows {
   void Append(const ScoreSpace& space, uint32_t partition, const pb::QuantizedRows& sample) {
     space.AppendTargets(DecodeRows(sample), vectors);
     steps.insert(steps.end(), sample.scales().begin(), sample.scales().end());
-    sources.resize(vectors.size(), partitions.size());
-    partitions.push_back(partition);
+    partitions.resize(vectors.size(), partition);
   }
 
-  std::vector<uint32_t> partitions;
   ByteVectors vectors;
-  std::vector<float> steps;       // Of their quantization in the samples.
-  std::vector<uint32_t> sources;  // Indices into `partitions`.
+  std::vector<float> steps;  // Of their quantization in the samples.
+  std::vector<uint32_t> partitions;
 };
 
-// Collects the QuerySubset of each partition with results.
-class SubsetBuilder {
- public:
-  // `rows` must outlive the builder.
-  SubsetBuilder(const SampledRows& rows, uint32_t owner)
-      : rows_(rows), owner_(owner), subsets_(rows.partitions.size()) {}
-
-  // Queries come in ascending order.
-  void AddQuery(uint32_t query, std::span<const Match> results) {
-    for (const Match& result : results) {
-      const uint32_t source = rows_.sources[result.index];
-      pb::QuerySubset& subset = subsets_[source];
-      if (subset.indices().empty() || *subset.indices().rbegin() != query) {
-        subset.add_indices(query);
-      }
-      subset.set_result_count(subset.result_count() + 1);
-      if (rows_.partitions[source] == owner_) own_results_.insert(result.index);
-    }
+Matrix GatherSample(const ClusteringOptions& options, MatrixView vectors) {
+  Matrix sample(0, vectors.dimension());
+  for (size_t row = 0; row < vectors.row_count(); row += options.sample_stride) {
+    sample.AppendRow(vectors.row(row));
   }
-
-  // The number of the owner's sampled rows that are results.
-  size_t CountOwnResults() const { return own_results_.size(); }
-
-  void Finish(pb::SampledResults& results) && {
-    for (size_t source = 0; source < subsets_.size(); ++source) {
-      if (subsets_[source].indices().empty()) continue;
-      subsets_[source].set_owner(owner_);
-      results.add_result_partitions(rows_.partitions[source]);
-      *results.add_subsets() = std::move(subsets_[source]);
-    }
-  }
-
- private:
-  const SampledRows& rows_;
-  uint32_t owner_;
-  std::vector<pb::QuerySubset> subsets_;
-  absl::flat_hash_set<uint32_t> own_results_;
-};
-
-// Appends the first `count` of `matches` among the first `near_row_count` rows to `results`, and
-// repeats them if there are too few.
-void AddMeasuredResults(std::span<const Match> matches, size_t near_row_count, size_t count,
-                        pb::SampledResults& results) {
-  std::vector<uint32_t> rows;
-  for (const Match& match : matches) {
-    if (match.index < near_row_count && rows.size() < count) rows.push_back(match.index);
-  }
-  if (rows.empty()) rows.push_back(0);
-  for (size_t i = 0; i < count; ++i) results.add_rows(rows[i % rows.size()]);
+  return sample;
 }
 
 }  // namespace
@@ -125,11 +76,11 @@ std::vector<uint32_t> AssignQueryOwners(Metric metric, const PartitionTree& tree
 }
 
 pb::QuantizedRows SampleRows(const ClusteringOptions& options, MatrixView vectors) {
-  Matrix sample(0, vectors.dimension());
-  for (size_t row = 0; row < vectors.row_count(); row += options.sample_stride) {
-    sample.AppendRow(vectors.row(row));
-  }
-  return QuantizeRows(sample);
+  return QuantizeRows(GatherSample(options, vectors));
+}
+
+SampleScanner MakeSampleScanner(const ClusteringOptions& options, MatrixView vectors) {
+  return {ScoreSpace(options.metric, ComputeCenter(vectors)), GatherSample(options, vectors)};
 }
 
 float FindLongRowNorm(const ClusteringOptions& options, MatrixView sample, uint64_t row_count) {
@@ -174,18 +125,26 @@ OwnedQueries QueryCollector::Finish(const PartitionTree& tree, double synthesis_
   const auto make_routing_queries = [&](const QueriesByHash& queries) {
     Matrix vectors(0, dimension_);
     for (const auto& [hash, query] : queries) vectors.AppendRow(query);
-    return MakeRoutingQueries(metric_, vectors);
+    return MakeRoutingQueries(options_.metric, vectors);
   };
   const Matrix stand_ins = make_routing_queries(stand_in_queries_);
   OwnedQueries result{make_routing_queries(logged_queries_), logged_queries_.size()};
   result.synthetic_count =
       std::min<size_t>(synthesis_ratio * result.logged_count, kMaxOwnedValueCount / dimension_);
   result.vectors.AppendRows(
-      SynthesizeQueries(metric_, result.vectors, stand_ins, result.synthetic_count));
+      SynthesizeQueries(options_.metric, result.vectors, stand_ins, result.synthetic_count));
   result.vectors.AppendRows(stand_ins);
-  result.searched_partitions = ListPartitions(
-      RankPartitions(tree.VoteForPartitions(result.vectors, kMaxSearchedPartitionCount),
-                     kMaxSearchedPartitionCount));
+  const uint32_t count = options_.searched_partition_count;
+  result.searched_partitions =
+      ListPartitions(RankPartitions(tree.VoteForPartitions(result.vectors, count), count));
+  if (result.searched_partitions.size() == tree.partition_count()) return result;
+  const absl::flat_hash_set<uint32_t> searched(result.searched_partitions.begin(),
+                                               result.searched_partitions.end());
+  for (size_t query = 0; query < result.vectors.row_count(); ++query) {
+    std::erase_if(result.asked_partitions.emplace_back(tree.FindResultPartitions(
+                      result.vectors.row(query), options_.asked_partition_count)),
+                  [&](uint32_t partition) { return searched.contains(partition); });
+  }
   return result;
 }
 
@@ -199,8 +158,7 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
   const ScoreSpace space(metric, samples.at(*nearest).center());
   SampledRows rows;
   for (const uint32_t other : partitions) rows.Append(space, other, samples.at(other));
-  const size_t near_row_count = rows.sources.size();
-  if (near_row_count < 2) return {};
+  if (rows.vectors.size() < 2) return {};
   for (const pb::RowSubset& far : long_rows) {
     if (std::ranges::count(partitions, far.partition()) == 0) {
       rows.Append(space, far.partition(), far.vectors());
@@ -210,14 +168,13 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
   space.AppendQueries(queries.vectors, probes);
 
   // In a small index, a query that needed everything would not tell the lists apart.
-  const size_t end_rank = std::min(kResultRampEnd, rows.sources.size() / 8 + 1);
-  const auto scale_rank = [&](size_t rank) { return rank * end_rank / kResultRampEnd; };
-  const size_t start_rank = scale_rank(kResultRampStart);
+  const size_t end_rank = std::min(kResultRampEnd, rows.vectors.size() / 8 + 1);
+  const size_t start_rank = GetResultRampStart(end_rank);
 
   SampleSearch search;
-  *search.results.mutable_center() = samples.at(*nearest).center();
-  search.results.mutable_partitions()->Assign(partitions.begin(), partitions.end());
-  SubsetBuilder subsets(rows, partition);
+  search.results.set_end_rank(end_rank);
+  SubsetBuilder subsets(partition);
+  absl::flat_hash_set<uint32_t> own_results;
   size_t query_count = 0;
   const auto add_query = [&](size_t, std::span<const Match> matches) {
     const size_t query = query_count++;
@@ -227,8 +184,6 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
     search.queries.mutable_result_ramps()->add_ends(matches[end_rank].score);
     // The weight is divided among the query's expected results.
     search.queries.add_weights(weight * 2 / (start_rank + end_rank + 1));
-    AddMeasuredResults(matches, near_row_count, scale_rank(kMeasuredResultCount - 1) + 1,
-                       search.results);
     // The results of such a query stay cold. They are identical, or in a cluster that is smaller
     // than a partition and far from all other rows.
     const float step = std::max(probes.scales[query], 2 * rows.steps[matches[0].index]);
@@ -236,13 +191,20 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
                                                                      queries.vectors.dimension()) {
       return;
     }
-    subsets.AddQuery(query, matches);
+    for (const Match& match : matches) {
+      subsets.AddQuery(query, rows.partitions[match.index], /*result_count=*/1);
+      if (rows.partitions[match.index] == partition) own_results.insert(match.index);
+    }
+    if (queries.asked_partitions.empty()) return;
+    for (const uint32_t other : queries.asked_partitions[query]) {
+      subsets.AddQuery(query, other, /*result_count=*/0);
+    }
   };
   const ByteScanner scanner(rows.vectors);
   const std::vector<uint32_t> indices = MakeIndexRange(probes.size());
   while (query_count < indices.size() &&
          query_count <= queries.logged_count + queries.synthetic_count +
-                            kStandInsPerNeededRow * subsets.CountOwnResults()) {
+                            kStandInsPerNeededRow * own_results.size()) {
     const auto rest = std::span(indices).subspan(query_count);
     scanner.FindBest(probes, rest.first(std::min(kBatchSize, rest.size())), kSearchDepth,
                      add_query);

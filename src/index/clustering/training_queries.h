@@ -11,6 +11,7 @@
 #include "flashvec/internal/clustering.pb.h"
 #include "index/clustering/clustering_options.h"
 #include "index/clustering/partition_tree.h"
+#include "index/clustering/query_measurement.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -24,6 +25,7 @@ std::vector<uint32_t> AssignQueryOwners(Metric metric, const PartitionTree& tree
 
 // Every row of a partition whose index is a multiple of the sample stride.
 pb::QuantizedRows SampleRows(const ClusteringOptions& options, MatrixView vectors);
+SampleScanner MakeSampleScanner(const ClusteringOptions& options, MatrixView vectors);
 
 // Under inner product the longest rows are results of queries far from them, so every query
 // searches their sample. Returns the norm that they exceed, from a uniform `sample` of `row_count`
@@ -46,13 +48,17 @@ struct OwnedQueries {
   size_t synthetic_count = 0;
   // The partitions whose samples they search.
   std::vector<uint32_t> searched_partitions;
+  // For each query, if those are not all: the other partitions that may hold its results. Similar
+  // queries differ in them, as users with a common interest differ in their second one.
+  std::vector<std::vector<uint32_t>> asked_partitions;
 };
 
 // Keeps a bounded, uniform sample of the distinct queries that a partition owns, whatever their
 // order. Where queries crowd, more of them would tell nothing new.
 class QueryCollector {
  public:
-  QueryCollector(Metric metric, size_t dimension) : metric_(metric), dimension_(dimension) {}
+  QueryCollector(const ClusteringOptions& options, size_t dimension)
+      : options_(options), dimension_(dimension) {}
 
   // `query` is canonical.
   void Add(std::span<const float> query, bool is_logged);
@@ -63,7 +69,7 @@ class QueryCollector {
  private:
   using QueriesByHash = std::map<uint64_t, std::vector<float>>;
 
-  Metric metric_;
+  ClusteringOptions options_;
   size_t dimension_;
   QueriesByHash logged_queries_;
   QueriesByHash stand_in_queries_;
@@ -76,7 +82,8 @@ struct SampleSearch {
 };
 
 // `samples` has the SampleRows of `queries.searched_partitions`, and `long_rows` the SelectLongRows
-// of all partitions in ascending order. Drops the stand-ins that `partition` does not need.
+// of all partitions in ascending order. Drops the stand-ins that `partition` does not need. The
+// result is preliminary; see RouteQueries.
 SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries& queries,
                            const ByPartition<pb::QuantizedRows>& samples,
                            std::span<const pb::RowSubset> long_rows);

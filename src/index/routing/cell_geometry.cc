@@ -64,6 +64,32 @@ std::vector<double> GetChildWeights(PairFunction function, const Cells& children
   return weights;
 }
 
+// Weighted means over some cells.
+struct CellMoments {
+  std::vector<float> centroid;
+  double centroid_variance = 0;
+  double variance = 0;  // Of the contents of the cells.
+  double bias = 0;
+};
+
+// `weights` are those of the first `cells`, and sum to 1.
+CellMoments ComputeMoments(const Cells& cells, std::span<const double> weights) {
+  std::vector<double> mean(cells.centroids.dimension());
+  for (size_t cell = 0; cell < weights.size(); ++cell) {
+    for (size_t i = 0; i < mean.size(); ++i)
+      mean[i] += weights[cell] * cells.centroids.row(cell)[i];
+  }
+  CellMoments moments{.centroid = {mean.begin(), mean.end()}};
+  for (size_t cell = 0; cell < weights.size(); ++cell) {
+    moments.centroid_variance +=
+        weights[cell] * ComputeSquaredDistance(cells.centroids.row(cell), moments.centroid);
+    moments.variance += weights[cell] * cells.radii[cell] * cells.radii[cell];
+    moments.bias += weights[cell] * cells.biases[cell];
+  }
+  moments.variance += moments.centroid_variance;
+  return moments;
+}
+
 // Returns for each of `primaries` the mean of the nearest centroids. Those beyond kMaxLocalDistance
 // times its element of `radii` count as its own centroid.
 Matrix ComputeLocalMeans(const Cells& primaries, std::span<const float> radii) {
@@ -213,45 +239,20 @@ Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, L
 }
 
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents) {
-  const size_t dimension = children.centroids.dimension();
-  const std::vector<double> weights = GetChildWeights(function, children);
-  std::vector<double> mean(dimension);
-  for (size_t child = 0; child < children.size(); ++child) {
-    for (size_t i = 0; i < dimension; ++i) {
-      mean[i] += weights[child] * children.centroids.row(child)[i];
-    }
-  }
-  const std::vector<float> centroid(mean.begin(), mean.end());
-  double centroid_variance = 0;
-  double child_variance = 0;
-  double child_bias = 0;
-  for (size_t child = 0; child < children.size(); ++child) {
-    centroid_variance +=
-        weights[child] * ComputeSquaredDistance(children.centroids.row(child), centroid);
-    child_variance += weights[child] * children.radii[child] * children.radii[child];
-    child_bias += weights[child] * children.biases[child];
-  }
-  const double variance = centroid_variance + child_variance;
+  const CellMoments moments = ComputeMoments(children, GetChildWeights(function, children));
   const double bias = function == PairFunction::kSquaredDistance
-                          ? kParentVarianceWeight * variance
-                          : child_bias - kMaxChildZScore * std::sqrt(centroid_variance / dimension);
-  parents.Append(centroid, static_cast<float>(std::sqrt(variance)), static_cast<float>(bias));
+                          ? kParentVarianceWeight * moments.variance
+                          : moments.bias - kMaxChildZScore * std::sqrt(moments.centroid_variance /
+                                                                       moments.centroid.size());
+  parents.Append(moments.centroid, std::sqrt(moments.variance), bias);
 }
 
-void AppendTrainedParentCell(PairFunction function, const Cells& children,
-                             const Cells& untrained_children, Cells& parents) {
-  AppendParentCell(function, children, parents);
-  if (function != PairFunction::kSquaredDistance) return;
-  // That bias ignores those of the children, which compensate for their moves. The parent's score
-  // must change as the mean of theirs does.
-  Cells untrained(children.centroids.dimension());
-  AppendParentCell(function, untrained_children, untrained);
-  const double radius = parents.radii.back();
-  double bias = untrained.biases[0] + (radius - untrained.radii[0]) * (radius + untrained.radii[0]);
-  for (size_t child = 0; child < children.size(); ++child) {
-    bias += (children.biases[child] - untrained_children.biases[child]) / children.size();
-  }
-  parents.biases.back() = static_cast<float>(bias);
+void AppendMeanScoreCell(PairFunction function, const Cells& children,
+                         std::span<const double> weights, Cells& parents) {
+  const CellMoments moments = ComputeMoments(children, weights);
+  const bool is_distance = function == PairFunction::kSquaredDistance;
+  parents.Append(moments.centroid, std::sqrt(moments.variance),
+                 moments.bias + (is_distance ? moments.centroid_variance : 0));
 }
 
 }  // namespace flashvec

@@ -48,8 +48,9 @@ Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, L
 // Appends to `parents` a cell whose score predicts the best score of the non-empty `children`.
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents);
 
-// The same for `children` that MoveHotListCell has moved from `untrained_children`.
-void AppendTrainedParentCell(PairFunction function, const Cells& children,
-                             const Cells& untrained_children, Cells& parents);
+// Appends to `parents` a cell whose score is the weighted mean of the scores of the first
+// `children`. The `weights` sum to 1.
+void AppendMeanScoreCell(PairFunction function, const Cells& children,
+                         std::span<const double> weights, Cells& parents);
 
 }  // namespace flashvec

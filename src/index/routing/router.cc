@@ -152,18 +152,19 @@ void PartitionGroups::AppendTo(std::string& bytes) const {
 }
 
 std::string EncodeRouterSection(Metric metric, const Cells& groups,
-                                std::span<const uint32_t> primary_counts) {
+                                std::span<const uint32_t> primary_counts, const Cells* partition) {
   CHECK_EQ(groups.size(), primary_counts.size());
   const PairFunction function = GetPairFunction(metric);
   std::string bytes;
   PartitionGroups{CentroidBlock(function, groups), {primary_counts.begin(), primary_counts.end()}}
       .AppendTo(bytes);
   if (groups.size() == 0) return bytes;
-  Cells partition(groups.centroids.dimension());
-  AppendParentCell(function, groups, partition);
-  AppendArray(partition.centroids.row(0), bytes);
-  AppendValue(partition.radii[0], bytes);
-  AppendValue(partition.biases[0], bytes);
+  Cells parent(groups.centroids.dimension());
+  AppendParentCell(function, groups, parent);
+  const Cells& cell = partition != nullptr ? *partition : parent;
+  AppendArray(cell.centroids.row(0), bytes);
+  AppendValue(cell.radii[0], bytes);
+  AppendValue(cell.biases[0], bytes);
   return bytes;
 }
 

@@ -52,9 +52,11 @@ struct PartitionGroups {
 };
 
 // Returns a partition's input to Router::Build: the cell and the number of primaries of each of
-// its groups, of which there may be none.
+// its groups, of which there may be none. `partition`, if not null, has the cell that replaces
+// their AppendParentCell.
 std::string EncodeRouterSection(Metric metric, const Cells& groups,
-                                std::span<const uint32_t> primary_counts);
+                                std::span<const uint32_t> primary_counts,
+                                const Cells* partition = nullptr);
 
 // Produces the bytes of Router::Serialize piece by piece, holding only one centroid per partition:
 // the header, the groups of each partition in order, and the tree.

@@ -34,8 +34,7 @@ class ListTrainer {
     for (uint32_t i = 0; auto& rows : ListClusterMembers(assignments, partitions_.size())) {
       partitions_[i].rows = std::move(rows);
       // Concurrent steps must not insert into the maps.
-      states_[i];
-      queries_[i++];
+      states_[i++];
     }
     execution_.on_step_complete("assign");
   }
@@ -43,8 +42,7 @@ class ListTrainer {
   void SearchQueries(MatrixView logged_queries) {
     std::vector<uint32_t> stand_in_rows = MakeIndexRange(vectors_.row_count());
     std::erase_if(stand_in_rows, [&](uint32_t row) { return !IsStandInQuery(options_, row); });
-    std::vector collectors(partitions_.size(),
-                           QueryCollector(options_.metric, vectors_.dimension()));
+    std::vector collectors(partitions_.size(), QueryCollector(options_, vectors_.dimension()));
     const auto send_queries = [&](MatrixView queries, bool is_logged) {
       for (size_t row = 0;
            const uint32_t owner : AssignQueryOwners(options_.metric, tree_, queries)) {
@@ -66,7 +64,7 @@ class ListTrainer {
     RunStep("search", [&](uint32_t i, Partition& partition) {
       partition.search = SearchSamples(
           options_.metric, i, collectors[i].Finish(tree_, synthesis_ratio), samples, long_rows);
-      SendQueries(i, partition.search.queries, kDemandQueryStride);
+      SendQueries(i);
     });
   }
 
@@ -75,27 +73,27 @@ class ListTrainer {
     for (const Partition& partition : partitions_) query_weight += partition.search.query_weight;
     RunStep("cluster", [&](uint32_t i, Partition& partition) {
       const Matrix rows = GatherRows(vectors_, partition.rows);
-      auto [model, state] =
-          ClusterPartition(options_, tree_, i, rows, ReceiveQueries(i, kDemandQueryStride),
+      const SampleScanner sample = MakeSampleScanner(options_, rows);
+      ClusteredPartition clustered =
+          ClusterPartition(options_, tree_, i, rows, ReceiveQueries(i, ReceivedQueries(sample)),
                            query_weight / vectors_.row_count());
-      partition.trial_rows = SelectTrialRows(model, rows);
-      partition.model = std::move(model);
-      states_.at(i) = std::move(state);
+      MeasureQueries(i, MakeInitialMeasurer(clustered, sample));
+      partition.trial_rows = SelectTrialRows(clustered.model, rows);
+      partition.model = std::move(clustered.model);
+      states_.at(i) = std::move(clustered.state);
     });
   }
 
   void SettlePrices(uint32_t trial_count) {
-    ByPartition<pb::SampledChoices> choices;
-    SendRoutedQueries(choices);
-    for (uint32_t i = 0; i < partitions_.size(); ++i) choices[i];
+    SendRoutedQueries(/*trial_count=*/0);
     for (uint32_t trial_index = 0; trial_index < trial_count; ++trial_index) {
       RunStep("trial", [&](uint32_t i, Partition& partition) {
         Trial trial = RunTrial(options_, GetInputs(i, ReceiveQueries(i)), partition.trial_rows,
                                trial_index, trial_count);
-        choices.at(i) = std::move(trial.choices);
+        if (trial.measurer) MeasureQueries(i, *trial.measurer);
         partition.sent_demands = std::move(trial.demands);
       });
-      if (RoutesQueries(trial_index + 1)) SendRoutedQueries(choices);
+      if (RoutesQueries(trial_index + 1)) SendRoutedQueries(trial_index + 1);
       RunStep("price", [&](uint32_t i, Partition& partition) {
         std::vector<pb::CopyDemand> demands;
         for (const Partition& source : partitions_) {
@@ -151,6 +149,7 @@ class ListTrainer {
     pb::RowSubset trial_rows;
     pb::RoutingShifts shifts;
     ByPartition<pb::QuerySubset> sent_queries;
+    ByPartition<pb::QueryMeasurements> sent_measurements;
     ByPartition<pb::CopyDemand> sent_demands;
     std::vector<EntryProposal> sent_proposals;
   };
@@ -179,26 +178,43 @@ class ListTrainer {
     return {partitions_[partition].model, queries, FindNeighbors(partition, queries), states_};
   }
 
-  void SendQueries(uint32_t owner, pb::TrainingQueries queries, uint32_t stride) {
+  void SendQueries(uint32_t owner) {
     Partition& partition = partitions_[owner];
-    partition.sent_queries = DivideQueries(queries, partition.search.results, stride);
-    queries_.at(owner) = std::move(queries);
+    partition.sent_queries = DivideQueries(partition.search.queries, partition.search.results);
   }
 
-  ReceivedQueries ReceiveQueries(uint32_t partition, uint32_t stride = 1) const {
-    ReceivedQueries received(stride);
+  void ForEachSubset(uint32_t partition, absl::FunctionRef<void(pb::QuerySubset)> visit) const {
     for (const Partition& owner : partitions_) {
       if (!owner.sent_queries.contains(partition)) continue;
-      received.Add(owner.sent_queries.at(partition), queries_);
+      pb::QuerySubset subset = owner.sent_queries.at(partition);
+      if (!subset.has_queries()) {
+        *subset.mutable_queries() = SelectQueries(owner.search.queries, subset.indices());
+      }
+      visit(std::move(subset));
     }
+  }
+
+  ReceivedQueries ReceiveQueries(uint32_t partition, ReceivedQueries received = {}) const {
+    ForEachSubset(partition, [&](pb::QuerySubset subset) { received.Add(std::move(subset)); });
     return received;
   }
 
-  void SendRoutedQueries(const ByPartition<pb::SampledChoices>& choices) {
-    RunStep("price", [&](uint32_t i, const Partition& partition) {
-      pb::TrainingQueries queries = partition.search.queries;
-      RouteQueries(options_.metric, partition.search.results, states_, choices, queries);
-      SendQueries(i, std::move(queries), /*stride=*/1);
+  void MeasureQueries(uint32_t partition, const QueryMeasurer& measurer) {
+    partitions_[partition].sent_measurements.clear();
+    ForEachSubset(partition, [&](const pb::QuerySubset& subset) {
+      partitions_[partition].sent_measurements[subset.owner()] = measurer.Measure(subset);
+    });
+  }
+
+  void SendRoutedQueries(uint32_t trial_count) {
+    RunStep("route", [&](uint32_t i, Partition& partition) {
+      std::vector<pb::QueryMeasurements> measurements;
+      for (const Partition& source : partitions_) {
+        const auto sent = source.sent_measurements.find(i);
+        if (sent != source.sent_measurements.end()) measurements.push_back(sent->second);
+      }
+      RouteQueries(trial_count, measurements, partition.search.results, partition.search.queries);
+      SendQueries(i);
     });
   }
 
@@ -208,7 +224,6 @@ class ListTrainer {
   const MatrixView sample_;
   const PartitionTree tree_;
   std::vector<Partition> partitions_;
-  ByPartition<pb::TrainingQueries> queries_;
   ByPartition<pb::ListState> states_;
 };
 
