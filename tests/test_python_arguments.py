@@ -1,8 +1,6 @@
 """The conversion of id lists and filter values, which needs no cluster."""
 
-import cProfile
 import datetime
-import pstats
 from types import SimpleNamespace
 
 import numpy as np
@@ -13,6 +11,7 @@ from flashvec import InvalidArgumentError
 from flashvec._filters import convert_filter
 from flashvec._messages import convert_ids, create_request_encoder
 from flashvec.v1.search_pb2 import AttributeValue
+from harness.call_count import count_calls
 
 
 class DataFrameStub:
@@ -193,6 +192,4 @@ def test_filter_values_outside_int64_are_refused(values):
     ],
 )
 def test_long_lists_need_no_python_call_for_each_value(convert, values):
-    with cProfile.Profile() as profile:
-        convert(values)
-    assert pstats.Stats(profile).total_calls < 1000
+    assert count_calls(convert, values) < 1000

@@ -1,8 +1,6 @@
 """The conversion of the arguments of writes, which needs no cluster."""
 
-import cProfile
 import itertools
-import pstats
 
 import numpy as np
 import pyarrow as pa
@@ -11,6 +9,7 @@ import pytest
 from flashvec import InvalidArgumentError
 from flashvec._writes import WriteOperation, encode_write
 from flashvec.v1.write_service_pb2 import WriteRequest
+from harness.call_count import count_calls
 
 VECTORS = np.arange(6, dtype=np.float32).reshape(3, 2)
 LARGE = 2**62 + 1
@@ -145,8 +144,4 @@ def test_arguments_that_are_not_columns_are_refused(arguments):
 def test_encoding_needs_no_python_call_for_each_row(create_attributes):
     columns = {"a": [1, None] * 5000, "b": ["us", None] * 5000, "c": [True, None] * 5000}
     attributes = create_attributes(columns)
-    # The first isinstance check of a type visits every abstract class that has been imported.
-    encode_upsert(range(10_000), np.ones((10_000, 4)), attributes)
-    with cProfile.Profile() as profile:
-        encode_upsert(range(10_000), np.ones((10_000, 4)), attributes)
-    assert pstats.Stats(profile).total_calls < 1000
+    assert count_calls(encode_upsert, range(10_000), np.ones((10_000, 4)), attributes) < 1000
