@@ -9,6 +9,7 @@ generators and the controller the next --other-cores, and the workers the rest. 
 
 import argparse
 import json
+import math
 import os
 import shlex
 import time
@@ -27,6 +28,7 @@ from benchmarks.run_benchmark import INDEX, K_RANGE, find_split, run_cluster, ru
 KINDS = ("update", "upsert")
 LOAD_SHARE = 0.75
 PRICE_COUNT = 1000
+WORST_SECOND_COUNT = 10
 QUERY_FIELDS = (
     "answered_qps", "refused", "late", "latency_mean_ms", "latency_p999_ms", "cpu_ms_per_query",
     "lists_per_query", "meets_service_level",
@@ -41,8 +43,9 @@ def print_result(measurement: str, **fields: object) -> None:
 
 
 class Turnover:
-    def __init__(self, options: argparse.Namespace) -> None:
+    def __init__(self, options: argparse.Namespace, worker_cpus: list[int]) -> None:
         self.options = options
+        self.worker_cpus = worker_cpus
         self.dataset = read_matrix(find_split(options.dataset, "base"))
         self.generator = np.random.default_rng(1)
 
@@ -60,8 +63,7 @@ class Turnover:
             columns["embedding"] = pa.FixedSizeListArray.from_arrays(
                 vectors.ravel(), vectors.shape[1]
             )
-        if "update" in self.options.kinds:
-            columns["price"] = pa.array(self.generator.integers(PRICE_COUNT, size=len(ids)))
+        columns["price"] = pa.array(self.generator.integers(PRICE_COUNT, size=len(ids)))
         path: Path = self.options.directory / f"{name}.parquet"
         pq.write_table(
             pa.table(columns), path, row_group_size=50_000, compression="none", use_dictionary=False
@@ -74,7 +76,7 @@ class Turnover:
         build = self.run_command(
             "build", INDEX, "--input", path, "--metric", self.options.metric, "--k-range", K_RANGE,
             "--max-excluded-ids", 1000, "--queries", find_split(self.options.dataset, "learn"),
-            *(("--attribute-columns", "price") if "update" in self.options.kinds else ()),
+            "--attribute-columns", "price",
         )  # fmt: skip
         path.unlink()
         print_result("build", **summarize_builds([build]))
@@ -90,6 +92,8 @@ class Turnover:
     def sample_recall(self) -> dict[str, Any]:
         """Scores other requests than those of the load, which would have to keep every write."""
         count = self.options.recall_queries
+        # The exact search would delay the load generators. This affects only the calling thread.
+        os.sched_setaffinity(0, self.worker_cpus)
         return self.run_bench(
             "--rate", count, "--duration-s", 3, "--warmup-s", 0, "--limit", count, "--zipf", 0,
             "--timeout-ms", 1000, "--threads", 1,
@@ -98,8 +102,9 @@ class Turnover:
     def measure_writes(self, kind: str, rate: float, goodput: float) -> None:
         options = self.options
         duration_s = getattr(options, f"{kind}_duration_s") or options.row_count / rate
-        ids = np.resize(self.generator.permutation(options.row_count), round(rate * duration_s))
-        vectors = self.dataset[options.row_count :][: len(ids)] if kind == "upsert" else None
+        rows = slice(options.first_write, options.first_write + round(rate * duration_s))
+        ids = np.resize(np.random.default_rng(2).permutation(options.row_count), rows.stop)[rows]
+        vectors = self.dataset[options.row_count :][rows] if kind == "upsert" else None
         path = self.write_table(kind, ids, vectors)
         old_versions = {build["version"] for build in self.run_command("builds")["builds"]}
         memory_bytes, samples = [], []
@@ -119,6 +124,7 @@ class Turnover:
         path.unlink()
         report = load.result()
         print_result(kind, **{name: report[name] for name in QUERY_FIELDS}, duration_s=duration_s)
+        print_result("timeline", **summarize_timeline(options.directory / f"{kind}.csv"))
         print_result("writes", **report["writes"], peak_memory_mb=max(memory_bytes) >> 20)
         reports = [sample.result() for sample in samples if not sample.exception()]
         fields = ("recall_mean", "written_recall", "lists_per_query")
@@ -129,12 +135,34 @@ class Turnover:
         print_result("compactions", **summarize_builds(compactions))
 
 
+def summarize_timeline(path: Path) -> dict[str, Any]:
+    seconds = np.genfromtxt(path, delimiter=",", names=True)
+    missed_counts = (seconds["answered"] + seconds["refused"] - seconds["on_time"]).astype(int)
+    worst_seconds = sorted(np.argsort(-missed_counts)[:WORST_SECOND_COUNT].tolist())
+    latencies = seconds["latency_mean_ms"]
+    return {
+        "latency_mean_ms": [
+            round(latencies[start : start + 20].mean(), 1) for start in range(0, len(seconds), 20)
+        ],
+        "seconds_with_misses": int((missed_counts > 0).sum()),
+        "misses_by_second": {
+            second: int(missed_counts[second]) for second in worst_seconds if missed_counts[second]
+        },
+    }
+
+
 def summarize_builds(builds: list[dict[str, Any]]) -> dict[str, list[Any]]:
     builds = sorted(builds, key=lambda build: int(build["version"]))
     return {
         "seconds": [round(build["elapsed_seconds"]) for build in builds],
         "cpu_seconds": [
             round(sum(stage["cpu_seconds"] for stage in build["stages"])) for build in builds
+        ],
+        "last_stage_seconds_and_cpu": [
+            f"{stage['name']} {stage['elapsed_seconds']:.0f} {stage['cpu_seconds']:.0f}"
+            for build in [build for build in builds if build["progress"] == 1][-1:]
+            for stage in build["stages"]
+            if stage["elapsed_seconds"] >= 1
         ],
         "messages": [
             text for build in builds for text in (*build["warnings"], build["error"]) if text
@@ -151,7 +179,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--row-count", type=int, default=10_000_000)
     parser.add_argument("--node-cores", type=int, default=16)
     parser.add_argument("--other-cores", type=int, default=3)
-    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=KINDS)
+    parser.add_argument("--kinds", nargs="*", choices=KINDS, default=KINDS)
+    parser.add_argument("--first-write", type=int, default=0, help="continues an earlier run")
     for kind, rate in (("upsert", 10_000), ("update", 50_000)):
         parser.add_argument(f"--{kind}-rate", type=float, default=rate, help="rows per second")
         parser.add_argument(f"--{kind}-duration-s", type=float, help="default: a full turnover")
@@ -166,7 +195,6 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_arguments()
-    turnover = Turnover(options)
     cpus = sorted(os.sched_getaffinity(0))
     node_cpus, other_cpus, worker_cpus = (
         part.tolist()
@@ -174,19 +202,21 @@ def main() -> None:
     )
     if not worker_cpus:
         raise SystemExit(f"error: --node-cores and --other-cores leave none of {len(cpus)} CPUs")
-    is_new_cluster = not options.directory.exists()
-    with run_cluster(
-        options.binary, options.directory, "--nodes", 1, "--threads-per-node", len(node_cpus),
-        "--node-cpus", ",".join(map(str, node_cpus)), "--list-cache-mb", 0,
-        "--drive-profile", "unlimited", "--workers", len(cpus),
-        "--worker-cpus", ",".join(map(str, cpus)), *shlex.split(options.cluster_arguments),
-    ):  # fmt: skip
-        if is_new_cluster:
+    turnover = Turnover(options, worker_cpus)
+    if not options.directory.exists():
+        # The first build has all CPUs.
+        thread_count = math.ceil(len(cpus) / len(worker_cpus))
+        with run_cluster(
+            options.binary, options.directory, "--nodes", 1, "--threads-per-node", len(node_cpus),
+            "--node-cpus", ",".join(map(str, node_cpus)), "--drive-profile", "unlimited",
+            "--workers", len(worker_cpus), "--threads-per-worker", thread_count,
+            "--worker-cpus", ",".join(map(str, cpus)), *shlex.split(options.cluster_arguments),
+        ):  # fmt: skip
             turnover.build_index()
     # The controller and the load generators inherit it.
     os.sched_setaffinity(0, other_cpus)
     with run_cluster(
-        options.binary, options.directory, "--workers", len(worker_cpus),
+        options.binary, options.directory, "--threads-per-worker", 1,
         "--worker-cpus", ",".join(map(str, worker_cpus)),
     ):  # fmt: skip
         goodput = options.goodput or turnover.measure_goodput()

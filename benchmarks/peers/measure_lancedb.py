@@ -6,11 +6,11 @@ Each index type gets the fastest of its settings that has a mean recall of 0.90 
 import argparse
 import time
 from pathlib import Path
-from typing import Any
 
 import lancedb
 import numpy as np
 import pyarrow as pa
+from lancedb.index import BTree, IvfFlat, IvfSq
 
 from benchmarks.datasets.matrix_file import read_matrix
 from benchmarks.exact_search import ExactSearch
@@ -20,9 +20,9 @@ ROW_COUNT = 800_000
 QUERY_COUNT = 100
 CALL_ROW_COUNT = 10_000
 WRITTEN_SHARES = (0.01, 0.05, 0.2)
-INDEX_OPTIONS: list[dict[str, Any]] = [
-    {"index_type": index_type, "num_partitions": count}
-    for index_type in ("IVF_FLAT", "IVF_SQ")
+INDEX_CONFIGS = [
+    index_type(distance_type="dot", num_partitions=count)
+    for index_type in (IvfFlat, IvfSq)
     for count in (256, 2048)
 ]
 
@@ -40,7 +40,7 @@ class LanceBenchmark:
         self.vectors = self.dataset[:ROW_COUNT].copy()
         rows = create_rows(np.arange(ROW_COUNT), self.vectors)
         self.table = lancedb.connect(directory).create_table("items", rows)
-        self.table.create_scalar_index("id")
+        self.table.create_index("id", config=BTree())
 
     def measure_queries(self, probe_count: int) -> tuple[float, float]:
         """Returns the CPU ms of a query and the mean recall."""
@@ -61,15 +61,15 @@ class LanceBenchmark:
         hits = [np.isin(*pair) for pair in zip(neighbors, results, strict=True)]
         return cpu_ms, float(np.mean(hits))
 
-    def tune_index(self, index_options: dict[str, Any]) -> tuple[float, int]:
+    def tune_index(self, config: IvfFlat | IvfSq) -> tuple[float, int]:
         """Returns the CPU ms of a query and its probe count."""
-        self.table.create_index(metric="dot", replace=True, **index_options)
+        self.table.create_index("vector", config=config, replace=True)
         probe_count = 8
         while (result := self.measure_queries(probe_count))[1] < 0.9:
-            if probe_count > index_options["num_partitions"]:
+            if probe_count > config.num_partitions:
                 return np.inf, probe_count
             probe_count = round(probe_count * (1.15 if result[1] > 0.85 else 1.5))
-        print(f"{index_options}, {probe_count} probes: CPU ms and recall {result}", flush=True)
+        print(f"{config}, {probe_count} probes: CPU ms and recall {result}", flush=True)
         return result[0], probe_count
 
     def upsert_rows(self, ids: np.ndarray, vectors: np.ndarray) -> None:
@@ -84,8 +84,8 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True)
     options = parser.parse_args()
     benchmark = LanceBenchmark(options.dataset, options.directory)
-    results = [benchmark.tune_index(index_options) for index_options in INDEX_OPTIONS]
-    _, probe_count = benchmark.tune_index(INDEX_OPTIONS[results.index(min(results))])
+    results = [benchmark.tune_index(config) for config in INDEX_CONFIGS]
+    _, probe_count = benchmark.tune_index(INDEX_CONFIGS[results.index(min(results))])
     ids, written_count = np.random.default_rng(1).permutation(ROW_COUNT), 0
     for share in WRITTEN_SHARES:
         end, start_time = round(share * ROW_COUNT), time.monotonic()
