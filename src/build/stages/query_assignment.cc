@@ -135,7 +135,11 @@ absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& b
 absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const PartitionTree& tree,
                                               uint32_t partition) {
   std::vector<float> query(context.layout().dimension());
-  QueryCollector collector(GetClusteringOptions(context.spec()), query.size());
+  const ClusteringOptions options = GetClusteringOptions(context.spec());
+  const QueryMix mix =
+      ChooseQueryMix(options, context.layout().vector_count(), context.input().query_weight(),
+                     context.input().query_share());
+  QueryCollector collector(options, mix, query.size());
   RETURN_IF_ERROR(context.ReadRecords(
       context.blobs().Find(pb::BLOB_OWNED_QUERIES, partition), [&](Record record) {
         ASSIGN_OR_RETURN(const uint8_t logged_flag, ConsumeValue<uint8_t>(record.payload));
@@ -145,9 +149,7 @@ absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const 
         collector.Add(query, logged_flag != 0);
         return absl::OkStatus();
       }));
-  return collector.Finish(
-      tree, GetSynthesisRatio(GetClusteringOptions(context.spec()), context.layout().vector_count(),
-                              context.input().query_weight()));
+  return collector.Finish(tree);
 }
 
 absl::StatusOr<ReceivedQueries> QueryReceiver::Receive(uint32_t partition,

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <string_view>
+#include <vector>
 
 #include "build/planning/stage_builder.h"
 #include "build/stages/partition_messages.h"
@@ -60,12 +61,18 @@ absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history) {
   for (const pb::TaskSummary& summary : assign->summaries) {
     logged_query_count = std::max(logged_query_count, summary.query_weight());
   }
+  std::vector<uint64_t> owned_bytes(tree.partition_count);
+  for (const pb::Blob& blob : assign->blobs.Find(pb::BLOB_OWNED_QUERIES)) {
+    if (blob.key() < owned_bytes.size()) owned_bytes[blob.key()] += GetBlobBytes(blob);
+  }
+  const double query_share = ChooseQueryShare(history.layout().vector_count(), owned_bytes);
   StageBuilder stage(history, pb::STAGE_SEARCH);
   RETURN_IF_ERROR(stage.AddDirectory(*stored_rows, pb::BLOB_PARTITION_SAMPLE));
   stage.SetCostBlobs(assign->blobs.Find(pb::BLOB_OWNED_QUERIES));
   stage.AddKeyedTasks(pb::TASK_SEARCH, tree.partition_count, [&](pb::TaskInput& task) {
     AddBlob(tree.blob, task);
     task.set_query_weight(logged_query_count);
+    task.set_query_share(query_share);
     AddBlobs(stored_rows->Find(pb::BLOB_LONG_ROWS), task);
     AddKeyedBlobs(assign->blobs, pb::BLOB_OWNED_QUERIES, task);
   });

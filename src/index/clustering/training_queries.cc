@@ -23,6 +23,10 @@ constexpr float kLoggedQueryWeight = 2;
 constexpr float kSyntheticQueryWeight = 1.5F;
 // Of each kind of query that a partition owns, in vector components.
 constexpr size_t kMaxOwnedValueCount = 524288;
+// The results of queries spread over about this many times the partitions that own them.
+constexpr double kNeededRowsPerOwnerRow = 2;
+// An index gets at least the queries for this many rows, which no partition is too small for.
+constexpr double kMaxFullyQueriedRowCount = 20'000'000;
 // The limits of the long rows: for the components of their sample, and for their share of all rows.
 constexpr double kMaxLongValueCount = 8'000'000;
 constexpr double kMaxLongRowShare = 0.1;
@@ -108,20 +112,36 @@ pb::RowSubset SelectLongRows(uint32_t partition, const pb::QuantizedRows& sample
   return subset;
 }
 
-double GetSynthesisRatio(const ClusteringOptions& options, uint64_t row_count,
-                         double logged_query_count) {
-  if (logged_query_count < 1) return 0;
+double ChooseQueryShare(uint64_t row_count, std::span<const uint64_t> owned_counts) {
+  double sum = 0;
+  double squared_sum = 0;
+  for (const double count : owned_counts) {
+    sum += count;
+    squared_sum += count * count;
+  }
+  if (sum == 0) return 1;
+  const double owner_share = sum * sum / squared_sum / owned_counts.size();
+  return std::min(1.0, std::max(kNeededRowsPerOwnerRow * owner_share,
+                                kMaxFullyQueriedRowCount / static_cast<double>(row_count)));
+}
+
+QueryMix ChooseQueryMix(const ClusteringOptions& options, uint64_t row_count,
+                        double logged_query_count, double query_share) {
+  if (logged_query_count < 1) return {.stand_in_share = query_share};
   const double stand_in_count = static_cast<double>(row_count) / options.sample_stride;
-  return std::max(0.0, stand_in_count / logged_query_count - 1);
+  const double ratio = query_share * std::max(1.0, stand_in_count / logged_query_count);
+  return {query_share, std::min(1.0, ratio), std::max(0.0, ratio - 1)};
 }
 
 void QueryCollector::Add(std::span<const float> query, bool is_logged) {
+  const uint64_t hash = HashVector(query);
+  if (hash * 0x1p-64 > (is_logged ? mix_.logged_share : mix_.stand_in_share)) return;
   QueriesByHash& queries = is_logged ? logged_queries_ : stand_in_queries_;
-  queries.try_emplace(HashVector(query), query.begin(), query.end());
+  queries.try_emplace(hash, query.begin(), query.end());
   if (queries.size() * dimension_ > kMaxOwnedValueCount) queries.erase(std::prev(queries.end()));
 }
 
-OwnedQueries QueryCollector::Finish(const PartitionTree& tree, double synthesis_ratio) const {
+OwnedQueries QueryCollector::Finish(const PartitionTree& tree) const {
   const auto make_routing_queries = [&](const QueriesByHash& queries) {
     Matrix vectors(0, dimension_);
     for (const auto& [hash, query] : queries) vectors.AppendRow(query);
@@ -129,8 +149,9 @@ OwnedQueries QueryCollector::Finish(const PartitionTree& tree, double synthesis_
   };
   const Matrix stand_ins = make_routing_queries(stand_in_queries_);
   OwnedQueries result{make_routing_queries(logged_queries_), logged_queries_.size()};
-  result.synthetic_count =
-      std::min<size_t>(synthesis_ratio * result.logged_count, kMaxOwnedValueCount / dimension_);
+  result.weight_factor = 1 / mix_.stand_in_share;
+  result.synthetic_count = std::min<size_t>(mix_.synthesis_ratio * result.logged_count,
+                                            kMaxOwnedValueCount / dimension_);
   result.vectors.AppendRows(
       SynthesizeQueries(options_.metric, result.vectors, stand_ins, result.synthetic_count));
   result.vectors.AppendRows(stand_ins);
@@ -178,7 +199,7 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
   size_t query_count = 0;
   const auto add_query = [&](size_t, std::span<const Match> matches) {
     const size_t query = query_count++;
-    const float weight = GetQueryWeight(queries, query);
+    const float weight = queries.weight_factor * GetQueryWeight(queries, query);
     search.query_weight += weight;
     search.queries.mutable_result_ramps()->add_starts(matches[start_rank].score);
     search.queries.mutable_result_ramps()->add_ends(matches[end_rank].score);

@@ -36,16 +36,29 @@ float FindLongRowNorm(const ClusteringOptions& options, MatrixView sample, uint6
 pb::RowSubset SelectLongRows(uint32_t partition, const pb::QuantizedRows& sample,
                              float long_row_norm);
 
-// Returns the number of synthetic queries for each logged one that makes them together as many as
-// the stand-ins. The rows that a log needs are then hot, however short it is.
-double GetSynthesisRatio(const ClusteringOptions& options, uint64_t row_count,
-                         double logged_query_count);
+// Returns the share of the usual training queries that an index of `row_count` rows gets.
+// `owned_counts` is proportional to the queries that each partition owns. If few partitions own
+// most, few rows are needed, and more queries for those would only overload their partitions.
+double ChooseQueryShare(uint64_t row_count, std::span<const uint64_t> owned_counts);
+
+struct QueryMix {
+  double stand_in_share = 1;
+  double logged_share = 1;
+  // For each logged query that is kept.
+  double synthesis_ratio = 0;
+};
+
+// Makes the logged and the synthetic queries together as many as the stand-ins, unless the log
+// alone is longer. The rows that a log needs are then hot, however short it is.
+QueryMix ChooseQueryMix(const ClusteringOptions& options, uint64_t row_count,
+                        double logged_query_count, double query_share = 1);
 
 struct OwnedQueries {
   // Routing queries: the logged ones, the synthetic ones, and then the stand-ins in random order.
   Matrix vectors;
   size_t logged_count = 0;
   size_t synthetic_count = 0;
+  float weight_factor = 1;
   // The partitions whose samples they search.
   std::vector<uint32_t> searched_partitions;
   // For each query, if those are not all: the other partitions that may hold its results. Similar
@@ -57,19 +70,19 @@ struct OwnedQueries {
 // order. Where queries crowd, more of them would tell nothing new.
 class QueryCollector {
  public:
-  QueryCollector(const ClusteringOptions& options, size_t dimension)
-      : options_(options), dimension_(dimension) {}
+  QueryCollector(const ClusteringOptions& options, const QueryMix& mix, size_t dimension)
+      : options_(options), mix_(mix), dimension_(dimension) {}
 
   // `query` is canonical.
   void Add(std::span<const float> query, bool is_logged);
 
-  // `synthesis_ratio` is from GetSynthesisRatio.
-  OwnedQueries Finish(const PartitionTree& tree, double synthesis_ratio) const;
+  OwnedQueries Finish(const PartitionTree& tree) const;
 
  private:
   using QueriesByHash = std::map<uint64_t, std::vector<float>>;
 
   ClusteringOptions options_;
+  QueryMix mix_;
   size_t dimension_;
   QueriesByHash logged_queries_;
   QueriesByHash stand_in_queries_;

@@ -42,7 +42,8 @@ class ListTrainer {
   void SearchQueries(MatrixView logged_queries) {
     std::vector<uint32_t> stand_in_rows = MakeIndexRange(vectors_.row_count());
     std::erase_if(stand_in_rows, [&](uint32_t row) { return !IsStandInQuery(options_, row); });
-    std::vector collectors(partitions_.size(), QueryCollector(options_, vectors_.dimension()));
+    const QueryMix mix = ChooseQueryMix(options_, vectors_.row_count(), logged_queries.row_count());
+    std::vector collectors(partitions_.size(), QueryCollector(options_, mix, vectors_.dimension()));
     const auto send_queries = [&](MatrixView queries, bool is_logged) {
       for (size_t row = 0;
            const uint32_t owner : AssignQueryOwners(options_.metric, tree_, queries)) {
@@ -59,11 +60,9 @@ class ListTrainer {
       samples[i] = SampleRows(options_, GatherRows(vectors_, partitions_[i].rows));
       long_rows.push_back(SelectLongRows(i, samples[i], long_row_norm));
     }
-    const double synthesis_ratio =
-        GetSynthesisRatio(options_, vectors_.row_count(), logged_queries.row_count());
     RunStep("search", [&](uint32_t i, Partition& partition) {
-      partition.search = SearchSamples(
-          options_.metric, i, collectors[i].Finish(tree_, synthesis_ratio), samples, long_rows);
+      partition.search =
+          SearchSamples(options_.metric, i, collectors[i].Finish(tree_), samples, long_rows);
       SendQueries(i);
     });
   }
