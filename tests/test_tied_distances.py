@@ -22,7 +22,13 @@ def build_index(start_cluster, tmp_path):
         sorted_distances, client = np.sort(distances), cluster.connect()
 
         def measure_recalls(k):
-            ids = [result.ids for result in client.search_batch("items", queries, k=k, timeout=60)]
+            results = client.search_batch(
+                "items", queries, k=k, timeout=60, allow_below_target=True
+            )
+            # About one query in 300 is outside a sample of 700 and checks its own codes, which
+            # cannot tell ties from misranked rows. Its answer is scored like the others.
+            assert sum(result.is_below_target for result in results) <= 1
+            ids = [result.ids for result in results]
             result_distances = np.take_along_axis(distances, np.array(ids, np.int64), axis=1)
             return (result_distances <= sorted_distances[:, [k - 1]]).mean(axis=1)
 

@@ -16,6 +16,11 @@ def cluster(start_cluster):
     return start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
 
 
+def get_max_mean_reads(cluster):
+    report = cluster.get_versions_by_state("items")["serving"]["summary"]["recall"]
+    return max(row["reads_mean"] for row in report["results"])
+
+
 @pytest.mark.parametrize("metric", ["l2", "cosine", "ip"])
 def test_region_that_the_log_lacks_reaches_the_target(cluster, tmp_path, metric):
     random = np.random.default_rng(1)
@@ -26,9 +31,14 @@ def test_region_that_the_log_lacks_reaches_the_target(cluster, tmp_path, metric)
     for k in (1, 10, 100):
         assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), k)[0], k)
 
-    # The log's own region keeps about the minimum of 8 lists.
-    report = cluster.get_versions_by_state("items")["serving"]["summary"]["recall"]
-    assert max(row["reads_mean"] for row in report["results"]) < 12
+    # The log's own region keeps about the minimum of 8 lists. One missed query at k = 1 raises the
+    # count of about every sixth build, so the median of three counts.
+    read_counts = [get_max_mean_reads(cluster)]
+    for _ in range(2):
+        log = generate_mix(random, 2000, 0)
+        build_and_delete_input(cluster, tmp_path, base, log, metric, **options)
+        read_counts.append(get_max_mean_reads(cluster))
+    assert np.median(read_counts) < 11
 
 
 def measure_rare_region(cluster, directory, logged_count):
