@@ -214,6 +214,7 @@ void CodeFilter::ChooseAccessPath(const AttributeColumns& columns) {
 std::optional<CodeFilter::ValueCover> CodeFilter::FindValueCover(const AttributeColumns& columns,
                                                                  const FilterNode& node) const {
   std::vector<std::optional<ValueCover>> covers;
+  covers.reserve(node.condition_indices.size() + node.children.size());
   for (const uint32_t index : node.condition_indices) {
     covers.push_back(FindValueCover(columns, index));
   }
@@ -296,6 +297,7 @@ void CodeFilter::PlanForUpdates(const AttributeColumns& columns,
 void CodeFilter::ChooseLookups(const AttributeColumns& columns,
                                std::span<const uint64_t> matching_counts, LookupOptions options) {
   std::vector<std::pair<double, std::vector<uint32_t>>> operands;
+  operands.reserve(root_.condition_indices.size() + root_.children.size());
   for (const uint32_t index : root_.condition_indices) {
     operands.push_back({conditions_[index].row_share, {index}});
   }
