@@ -21,8 +21,9 @@ namespace {
 constexpr uint32_t kListsPerNumericBand = 6;
 // Without these bits, far filters cannot reach the recall target; see journal/attribute-filters.md.
 constexpr double kAddedBitsPerDimension = 1.5;
-// Value lists leave a plain query at least this many copies.
-constexpr double kMinRemainingCopies = 5;
+// Value lists leave a plain query at least this many copies. With the last one that they take, it
+// reads 7% more, but a rare value without them reads the whole index.
+constexpr double kMinRemainingCopies = 4;
 
 // A scan for a value costs about the inverse of its share. Returns the mean logarithm of that, for
 // each copy that the value lists take.
