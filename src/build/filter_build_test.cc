@@ -20,7 +20,7 @@ namespace {
 
 constexpr size_t kRowCount = 20'000;
 constexpr size_t kDimension = 12;
-constexpr size_t kQueryCount = 100;
+constexpr size_t kQueryCount = 1000;
 constexpr uint32_t kK = 100;
 // The columns. `price` is independent of the vectors, and `region` follows their first component.
 constexpr int kPrice = 0;

@@ -67,8 +67,14 @@ bool HasDenseFirstResults(std::span<const float> distances, size_t k) {
   // The minimum ignores one gap between clusters.
   const double later_slope = std::min(ComputeDistanceSlope(distances, count / 4, count / 2),
                                       ComputeDistanceSlope(distances, count / 2, count));
-  return ComputeDistanceSlope(distances, std::min(k, count / 8), count / 4) <
-         kMinFirstSlopeRatio * later_slope;
+  const auto is_dense = [&](size_t first_rank, size_t last_rank) {
+    return ComputeDistanceSlope(distances, first_rank, last_rank) <
+           kMinFirstSlopeRatio * later_slope;
+  };
+  // A displacement that matters at a large k makes the earlier results denser still. Chance does
+  // not.
+  return is_dense(std::min(k, count / 8), count / 4) &&
+         (k < count / 2 || is_dense(count / 16, count / 8));
 }
 
 }  // namespace flashvec

@@ -1,5 +1,6 @@
 #include "index/query/displacement.h"
 
+#include <algorithm>
 #include <cmath>
 #include <vector>
 
@@ -61,6 +62,16 @@ TEST(DisplacementTest, FirstResultsAreDenseOnlyBehindRemovedRows) {
   EXPECT_FALSE(HasDenseFirstResults(distances, 3));
   distances.erase(distances.begin() + 1, distances.begin() + 40);
   EXPECT_TRUE(HasDenseFirstResults(distances, 3));
+}
+
+TEST(DisplacementTest, ALargeKNeedsTwoDenseRanges) {
+  std::vector<float> distances(220);
+  for (size_t i = 0; i < distances.size(); ++i) distances[i] = std::log(static_cast<float>(i + 1));
+  EXPECT_TRUE(HasDenseFirstResults(std::span(distances).last(100), 60));
+  // Only the ranks from 20 to 40 are dense.
+  std::fill(distances.begin() + 19, distances.begin() + 40, distances[40]);
+  EXPECT_TRUE(HasDenseFirstResults(std::span(distances).first(160), 20));
+  EXPECT_FALSE(HasDenseFirstResults(std::span(distances).first(160), 100));
 }
 
 }  // namespace
