@@ -113,6 +113,22 @@ def list_filters(attributes: dict[str, np.ndarray]) -> list[tuple[Filter, np.nda
             },
             attributes["active"] & ((attributes["country"] == "us") | has_tag | is_cheap),
         ),
+        (
+            {
+                "active": True,
+                "price": {"$lt": 7 * price},
+                "topic": {"$gte": price // 2},
+                "country": {"$ne": "de"},
+                "brand": {"$nin": [5, 50, 500]},
+                "tags": {"$nin": tags},
+            },
+            attributes["active"]
+            & (attributes["price"] < 7 * price)
+            & (attributes["topic"] >= price // 2)
+            & (attributes["country"] != "de")
+            & ~np.isin(attributes["brand"], [5, 50, 500])
+            & ~has_tag,
+        ),
     ]
 
 
@@ -134,8 +150,7 @@ def build_index(
         "--input", input_path, "--metric", options.metric,
         "--queries", find_split(options.dataset, "learn"),
         "--row-index-ids", "--attribute-columns", ",".join(attributes),
-        "--k-range", f"{MIN_K}:{MAX_K}",
-        "--max-excluded-ids", 1000, *shlex.split(options.build_arguments),
+        *shlex.split(options.build_arguments),
     )  # fmt: skip
     result_path.write_text(json.dumps(build))
     input_path.unlink()
@@ -241,7 +256,11 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--binary", default="flashvec")
     parser.add_argument("--row-count", type=int, help="index only the first rows")
     parser.add_argument("--query-count", type=int, default=1000)
-    parser.add_argument("--build-arguments", default="", help="such as --selective-attribute=topic")
+    parser.add_argument(
+        "--build-arguments",
+        default=f"--k-range {MIN_K}:{MAX_K} --max-excluded-ids 1000",
+        help="empty for the default options (default: %(default)s)",
+    )
     parser.add_argument("--workers", type=int, default=4)
     return parser
 

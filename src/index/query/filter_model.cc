@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 
 #include "index/attributes/code_filter.h"
@@ -22,6 +23,12 @@ constexpr double kUncalibratedLogMargin = 0.5;
 // The indices of Prefix::GetLogDisplacement and GetLogSparsity among the features.
 constexpr size_t kQuarterDisplacementIndex = 5;
 constexpr size_t kWholeSparsityIndex = 9;
+// That of the depth, which is the last one before format 5.
+constexpr size_t kDepthIndex = 36;
+
+// The score gaps describe about the lists that a query reads: a full one for each few results.
+constexpr double kResultsPerGapList = 6;
+constexpr double kMinGapMass = 32;
 
 // Whether the filter selects a region of the space that the query is not in. Calibration averages
 // such queries with those inside the region, which have a higher recall.
@@ -75,6 +82,37 @@ double ComputeEffectiveCount(std::span<const EligibleList> lists, Function get_w
   return sum * sum / squared_sum;
 }
 
+// The score of the candidate with which the eligible shares, best first, reach `mass`.
+double FindScoreAtMass(const FilterFeatureInputs& inputs, double mass) {
+  size_t rank = 0;
+  while (rank + 1 < inputs.shares.size() && (mass -= inputs.shares[rank]) > 0) ++rank;
+  return inputs.candidates[rank].score;
+}
+
+// The closer the scores of the lists are, relative to the spread of the rows in a list, the more of
+// them have results. That spread varies little within a version, so the absolute gaps predict the
+// lists of a filter far better than the unfiltered count does; see journal/attribute-filters.md.
+void ComputeGapFeatures(const FilterFeatureInputs& inputs, std::span<float, 7> features) {
+  const double full_mass = kMinGapMass + static_cast<double>(inputs.k) / kResultsPerGapList;
+  const double total_mass = std::accumulate(inputs.shares.begin(), inputs.shares.end(), 0.0);
+  const double mass = std::min(full_mass, total_mass);
+  const double min_gap = (FindScoreAtMass(inputs, mass) - inputs.candidates[0].score) / 256;
+  const auto get_log_gap = [&](double first_mass, double last_mass) {
+    const double gap = FindScoreAtMass(inputs, last_mass) - FindScoreAtMass(inputs, first_mass);
+    return static_cast<float>(PortableLog2(std::min(0x1p100, std::max({0x1p-100, min_gap, gap}))));
+  };
+  const float log_gap = get_log_gap(mass / 16, mass / 2);
+  // Near 1 if a query reads most eligible entries, whatever their scores.
+  const auto saturation = static_cast<float>(mass / total_mass * (1 - mass / full_mass / 2));
+  features[0] = log_gap;
+  features[1] = get_log_gap(mass / 128, mass / 16) - log_gap;
+  features[2] = get_log_gap(mass / 32, mass / 4) - log_gap;
+  features[3] = get_log_gap(mass / 8, mass) - log_gap;
+  features[4] = ComputeLogRatio(mass, full_mass);
+  features[5] = saturation * log_gap;
+  features[6] = 16 * saturation;
+}
+
 // Extrapolation beyond the calibrated features can raise the budget but not lower it.
 double PredictLogBudget(const pb::FilterKnot& knot, const FilterFeatures& features) {
   double sum = 0;
@@ -107,10 +145,21 @@ std::optional<double> InterpolateLogBudget(const pb::ProbeModel& model, uint32_t
   return lower_log_budget;
 }
 
+// The part of the variance of the filter's outcome that condition `index` causes, up to a factor.
+double ComputeConditionWeight(const CodeFilter& filter, size_t index) {
+  const auto compute_share = [&](double outcome) {
+    return filter.root().ComputeProbability(
+        [&](size_t i) { return i == index ? outcome : filter.conditions()[i].row_share; });
+  };
+  const double share = filter.conditions()[index].row_share;
+  return (compute_share(1) - compute_share(0)) * share * (1 - share);
+}
+
 }  // namespace
 
 FilterFeatures ComputeFilterFeatures(const FilterFeatureInputs& inputs) {
-  const auto& [candidates, lists, unfiltered_list_count, local_share, mass_per_group] = inputs;
+  const auto& [k, candidates, shares, lists, unfiltered_list_count, local_share, mass_per_group] =
+      inputs;
   const auto get_score = [&](double rank) -> double {
     return candidates[std::min(static_cast<size_t>(rank), candidates.size() - 1)].score;
   };
@@ -151,13 +200,16 @@ FilterFeatures ComputeFilterFeatures(const FilterFeatureInputs& inputs) {
   const float depth = log_depth / (log_depth + 3) - 0.5F;
   for (const float value : std::span(features.begin(), feature)) *feature++ = depth * value;
   // Scaled up, so that the penalty of the regression does not restrain its weight.
-  *feature = 16 * depth;
+  features[kDepthIndex] = 16 * depth;
+  ComputeGapFeatures(inputs, std::span(features).subspan<kDepthIndex + 1>());
   return features;
 }
 
 bool IsValidFilterKnot(const pb::FilterKnot& knot) {
-  const auto is_valid_array = [](const google::protobuf::RepeatedField<float>& values) {
-    return values.size() == kFilterFeatureCount &&
+  const int feature_count =
+      knot.weights_size() == kDepthIndex + 1 ? kDepthIndex + 1 : kFilterFeatureCount;
+  const auto is_valid_array = [&](const google::protobuf::RepeatedField<float>& values) {
+    return values.size() == feature_count &&
            std::ranges::all_of(values, [](float value) { return std::isfinite(value); });
   };
   return knot.k() > 0 && std::isfinite(knot.intercept()) && is_valid_array(knot.weights()) &&
@@ -165,14 +217,26 @@ bool IsValidFilterKnot(const pb::FilterKnot& knot) {
 }
 
 uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filter,
-                             bool uses_value_lists, size_t k, const FilterFeatures& features) {
-  std::optional<double> log_budget;
-  const auto add_kind = [&](uint32_t kind) {
-    log_budget =
-        std::max(log_budget, InterpolateLogBudget(model, kind, uses_value_lists, k, features));
+                             bool uses_value_lists, size_t k, const FilterFeatures& features,
+                             bool avoids_nearest_lists) {
+  const auto predict = [&](uint32_t kind) {
+    return InterpolateLogBudget(model, kind, uses_value_lists, k, features);
   };
-  for (const ColumnFilter& column : filter.conditions()) add_kind(column.column_index);
-  if (filter.conditions().size() > 1) add_kind(kConjunctionKind);
+  std::optional<double> log_budget;
+  if (filter.conditions().size() > 1) log_budget = predict(kConjunctionKind);
+  double weighted_sum = 0;
+  double total_weight = 0;
+  for (size_t i = 0; i < filter.conditions().size(); ++i) {
+    const std::optional<double> column_log_budget = predict(filter.conditions()[i].column_index);
+    if (!column_log_budget) continue;
+    log_budget = std::max(log_budget, column_log_budget);
+    const double weight = ComputeConditionWeight(filter, i);
+    weighted_sum += weight * *column_log_budget;
+    total_weight += weight;
+  }
+  if (filter.IsFragmented() && !avoids_nearest_lists && total_weight > 0) {
+    log_budget = weighted_sum / total_weight;
+  }
   const bool adds_margin =
       filter.IsFragmented() || (!uses_value_lists && IsOutsideRegion(features));
   if (log_budget) return RoundListCount(*log_budget + (adds_margin ? kUncalibratedLogMargin : 0));
@@ -187,7 +251,7 @@ bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
     if (knot.kind() != kind || knot.uses_value_lists() != uses_value_lists || knot.k() < k) {
       continue;
     }
-    return features.back() <= *knot.max_features().rbegin();
+    return features[kDepthIndex] <= knot.max_features(kDepthIndex);
   }
   return false;
 }

@@ -22,7 +22,8 @@ inline constexpr uint32_t kUnlimitedFilterBudget = UINT32_MAX;
 // The kind of a filter on one attribute is the index of its column, and this that of all others.
 inline constexpr uint32_t kConjunctionKind = kMaxAttributeColumnCount;
 
-inline constexpr size_t kFilterFeatureCount = 37;
+// A knot from before format 5 has weights for only the first 37.
+inline constexpr size_t kFilterFeatureCount = 44;
 using FilterFeatures = std::array<float, kFilterFeatureCount>;
 
 struct EligibleList {
@@ -31,7 +32,10 @@ struct EligibleList {
 };
 
 struct FilterFeatureInputs {
+  size_t k = 0;
   std::span<const ScoredList> candidates;
+  // The eligible share of each of them.
+  std::span<const float> shares;
   // In the order of reading, and not empty.
   std::span<const EligibleList> lists;
   // Of the lists that the unfiltered query reads.
@@ -46,9 +50,11 @@ FilterFeatures ComputeFilterFeatures(const FilterFeatureInputs& inputs);
 
 bool IsValidFilterKnot(const pb::FilterKnot& knot);
 
-// A conjunction gets the largest budget of its own kind and those of its attributes.
+// A conjunction gets the largest budget of its own kind and those of its attributes. A fragmented
+// filter checks its lists, so unless it `avoids_nearest_lists`, it gets a mean of the latter.
 uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filter,
-                             bool uses_value_lists, size_t k, const FilterFeatures& features);
+                             bool uses_value_lists, size_t k, const FilterFeatures& features,
+                             bool avoids_nearest_lists);
 
 // Whether a knot of the filter's kind, at `k` or above, was fitted to results as deep as these.
 bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,

@@ -41,6 +41,8 @@ constexpr double kMinLocalShareRatio = 0.5;
 constexpr double kMinListRatio = 1.5;
 
 constexpr double kToleratedMissRatio = 2.75;
+// The tail rule begins at a ratio of 2.
+constexpr double kToleratedTailMissRatio = 1.4;
 // Below this multiple of the expected matches, the estimated shares were wrong.
 constexpr double kMinConfirmedShare = 0.65;
 
@@ -92,7 +94,9 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
     }
     if (lists_.empty()) return true;
     features_ =
-        ComputeFilterFeatures({.candidates = ranking.candidates(),
+        ComputeFilterFeatures({.k = query_.probe_k,
+                               .candidates = ranking.candidates(),
+                               .shares = shares_,
                                .lists = std::span(eligible_lists_).first(CountLists(ranked_mass)),
                                .unfiltered_list_count = unfiltered_mass_,
                                .local_share = local_share_,
@@ -100,8 +104,9 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
     has_features_ = true;
   }
   if (query_.budget == 0) {
-    query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
-                                        uses_value_lists_, query_.probe_k, features_);
+    query_.budget =
+        PredictFilterBudget(routing_.probe_model->proto(), *query_.filter, uses_value_lists_,
+                            query_.probe_k, features_, AvoidsNearestLists());
     if (is_outlier) query_.budget = 2 * std::min(query_.budget, kUnlimitedFilterBudget / 2);
     if (!uses_value_lists_) {
       const double count = unfiltered_mass_ / std::max(local_share_, 1 / kMinListRatio);
@@ -140,7 +145,7 @@ bool FilteredRanking::MayLeaveOnlyDistantRows() const {
 
 double FilteredRanking::GetToleratedMissRatio(size_t k) const {
   // The recall of value lists has a long tail, of which calibration sees only a few queries.
-  return k >= kTailRuleMinK && uses_value_lists_ ? 1 : kToleratedMissRatio;
+  return k >= kTailRuleMinK && uses_value_lists_ ? kToleratedTailMissRatio : kToleratedMissRatio;
 }
 
 double FilteredRanking::GetUnreadListRatio() const {
@@ -201,13 +206,13 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
   for (const ShardTask& task : ranking.tasks()) {
     next_shares[get_task_index(task)] = task.eligible_shares.data();
   }
-  std::vector<float> shares(candidates.size());
+  shares_.resize(candidates.size());
   std::vector<uint64_t> keys;
   for (uint32_t rank = 0; rank < candidates.size(); ++rank) {
-    shares[rank] = *next_shares[get_task_index(candidates[rank])]++;
+    shares_[rank] = *next_shares[get_task_index(candidates[rank])]++;
     const auto position = static_cast<float>(rank + 1);
-    if (shares[rank] == 0) continue;
-    keys.push_back(MakeSortKey(position * std::sqrt(position) / shares[rank], rank));
+    if (shares_[rank] == 0) continue;
+    keys.push_back(MakeSortKey(position * std::sqrt(position) / shares_[rank], rank));
   }
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
 
@@ -217,10 +222,10 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
   double eligible_row_count = 0;
   for (const uint64_t key : keys) {
     const uint32_t rank = GetSortKeyIndex(key);
-    eligible_lists_.push_back({rank, shares[rank]});
+    eligible_lists_.push_back({rank, shares_[rank]});
     lists_.push_back(candidates[rank]);
-    masses_.push_back(GetTotalMass() + shares[rank]);
-    eligible_row_count += double{shares[rank]} * candidates[rank].primary_count;
+    masses_.push_back(GetTotalMass() + shares_[rank]);
+    eligible_row_count += double{shares_[rank]} * candidates[rank].primary_count;
   }
   is_complete_ = ranking.IsComplete();
   needs_all_lists_ =

@@ -109,6 +109,8 @@ class FilteredRanking {
   bool is_complete_ = false;
   // So few rows are eligible that the answer needs most of them.
   bool needs_all_lists_ = false;
+  // The eligible share of each candidate.
+  std::vector<float> shares_;
   // The candidates that may have eligible entries, best first, and the mass through each.
   std::vector<EligibleList> eligible_lists_;
   std::vector<ScoredList> lists_;
