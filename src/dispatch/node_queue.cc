@@ -17,6 +17,8 @@ constexpr double kLongWaitWeight = 0.25;
 // Less urgent work may keep a thread from ever blocking. Its urgent queries must still wait for the
 // drives and for other nodes concurrently, so it takes them up to this much work.
 constexpr Duration kMaxOvertakingWork = std::chrono::milliseconds(2);
+// For this long after a refusal or a wait of half a timeout, light indexes are protected.
+constexpr Duration kOverloadDuration = std::chrono::milliseconds(250);
 
 // The mean start interval begins as this many samples of kInitialServiceTime on each thread.
 constexpr int64_t kInitialSampleCount = 16;
@@ -55,7 +57,16 @@ NodeQueue::Decision NodeQueue::AddQuery(const std::shared_ptr<QueuedQuery>& quer
   const auto later_count =
       level.queries.end() -
       level.queries.lower_bound({query->deadline + AdmissionQueue::kMaxRunningWork, 0});
-  const int64_t earlier_count = std::ssize(level.queries) - later_count;
+  int64_t earlier_count = std::ssize(level.queries) - later_count;
+  const TimePoint now = query->arrival_time;
+  if (earlier_count * level.start_interval > timeout / 2) {
+    level.overload_end_time = now + kOverloadDuration;
+  }
+  const bool is_protected = now < level.overload_end_time && usage_.IsLight(query->index_key, now);
+  query->order_time = is_protected ? now : query->deadline;
+  if (is_protected) {
+    earlier_count = level.queries.upper_bound({now, UINT64_MAX}) - level.queries.begin();
+  }
   if (earlier_count == 0 && (is_interactive || GetLevel(Priority::kInteractive).queries.empty())) {
     decision.thread_index = is_receiver_free && receiver_work == Duration::zero()
                                 ? receiver_index
@@ -67,18 +78,20 @@ NodeQueue::Decision NodeQueue::AddQuery(const std::shared_ptr<QueuedQuery>& quer
                                         receiver_work / std::ssize(is_thread_idle_), receiver_work);
   }
   const bool may_wait =
-      is_interactive ? credit_.AdmitWait(decision.expected_wait, timeout, level.start_interval)
-                     : decision.expected_wait <= GetUsableTime(query->priority, timeout);
+      is_interactive && !is_protected
+          ? credit_.AdmitWait(decision.expected_wait, timeout, level.start_interval)
+          : decision.expected_wait <= GetUsableTime(query->priority, timeout);
   if (decision.thread_index) {
     query->thread_index = *decision.thread_index;
     level.last_work_ahead = Duration::zero();
     MarkThreadBusy(query->thread_index);
-  } else if (may_wait &&
-             waiting_count < AdmissionQueue::kMaxWaitingCount * is_thread_idle_.size()) {
+  } else if (may_wait && (is_protected ? earlier_count : waiting_count) <
+                             AdmissionQueue::kMaxWaitingCount * is_thread_idle_.size()) {
     query->sequence_number = ++query_count_;
-    level.queries.emplace(std::pair(query->deadline, query->sequence_number), query);
+    level.queries.emplace(std::pair(query->order_time, query->sequence_number), query);
     PublishState();
   } else {
+    level.overload_end_time = now + kOverloadDuration;
     lock.unlock();
     decision.status = CreateRefusal(absl::StrCat("a query and ", waiting_count, " waiting ones"),
                                     decision.expected_wait, timeout);
@@ -89,7 +102,7 @@ NodeQueue::Decision NodeQueue::AddQuery(const std::shared_ptr<QueuedQuery>& quer
 bool NodeQueue::RemoveQuery(const QueuedQuery& query) {
   const std::lock_guard lock(mutex_);
   const bool was_waiting =
-      GetLevel(query.priority).queries.erase({query.deadline, query.sequence_number}) > 0;
+      GetLevel(query.priority).queries.erase({query.order_time, query.sequence_number}) > 0;
   PublishState();
   return was_waiting;
 }
@@ -167,8 +180,9 @@ std::optional<size_t> NodeQueue::FindIdleThread(size_t receiver_index) const {
 void NodeQueue::PublishState() {
   for (size_t i = 0; i < levels_.size(); ++i) {
     const auto& queries = levels_[i].queries;
-    first_deadlines_[i].store(queries.empty() ? TimePoint::max() : queries.begin()->first.first,
-                              std::memory_order_relaxed);
+    first_deadlines_[i].store(
+        queries.empty() ? TimePoint::max() : queries.begin()->second->deadline,
+        std::memory_order_relaxed);
   }
   interactive_count_.store(std::ssize(GetLevel(Priority::kInteractive).queries),
                            std::memory_order_relaxed);

@@ -16,6 +16,7 @@
 #include <absl/status/status.h>
 
 #include "dispatch/admission_queue.h"
+#include "dispatch/index_usage.h"
 #include "dispatch/wait_credit.h"
 
 namespace flashvec {
@@ -29,13 +30,17 @@ struct QueuedQuery {
   Priority priority = Priority::kInteractive;
   TimePoint arrival_time;
   TimePoint deadline;
-  // NodeQueue sets these two. `thread_index` is the thread that runs the query.
+  // A hash of the index's name.
+  uint64_t index_key = 0;
+  // NodeQueue sets the rest. `thread_index` is the thread that runs the query.
+  TimePoint order_time;
   uint64_t sequence_number = 0;
   size_t thread_index = 0;
 };
 
 // A query's size is unknown until a thread has planned it, so it is bound to a thread only when
-// that thread can start it. Threads take queries in the order of priority and deadline.
+// that thread can start it. Threads take queries in the order of priority and deadline. During an
+// overload, those of the indexes that do not cause it go first.
 //
 // Thread-safe. A query takes the mutex two or three times, and a thread that finds nothing to take
 // does not take it at all. Each `admission` argument is that of the calling thread.
@@ -62,6 +67,11 @@ class NodeQueue {
   std::shared_ptr<QueuedQuery> TakeQuery(size_t thread_index, const AdmissionQueue& admission,
                                          bool would_block, TimePoint now);
 
+  // To be called for each query that a thread has started, with the size of the lists that it read.
+  void RecordWork(const QueuedQuery& query, uint64_t byte_count) {
+    usage_.AddQuery(query.index_key, byte_count);
+  }
+
   // Lets AddQuery choose the thread once. Returns false, without that effect, if a query waits.
   // All threads are initially idle.
   bool MarkThreadIdle(size_t thread_index);
@@ -81,6 +91,8 @@ class NodeQueue {
     // The work ahead of the last started query on its thread. It is zero if the CPUs are the
     // bottleneck, and most of the wait if the drives are.
     Duration last_work_ahead{0};
+    // Set by a refusal or a long wait.
+    TimePoint overload_end_time;
   };
 
   Level& GetLevel(Priority priority) { return levels_[static_cast<size_t>(priority)]; }
@@ -91,6 +103,7 @@ class NodeQueue {
   std::mutex mutex_;
   std::array<Level, 2> levels_;
   WaitCredit credit_;
+  IndexUsage usage_;
   uint64_t query_count_ = 0;
 
   // Read without `mutex_`. The deadline of an empty level is TimePoint::max().

@@ -159,5 +159,41 @@ TEST_F(NodeQueueTest, BoundsTheWaitingQueriesOfEachPriority) {
   EXPECT_GT(FillQueue(), 55);
 }
 
+// The threads scan 4 MB in each ms. Index 0 offers three times that.
+TEST_F(NodeQueueTest, AnOverloadOfOneIndexRefusesNoQueryOfAnother) {
+  struct Stream {
+    int interval_steps;
+    uint64_t byte_count;
+  };
+  // The second has the most queries, and a fifth of the capacity.
+  const std::vector<Stream> streams = {{5, 6'000'000}, {4, 320'000}, {50, 1'000'000}};
+  constexpr microseconds kStep(100);
+  std::vector<int> refusal_counts(streams.size());
+  TimePoint free_time;
+  for (int step = 0; step < 50'000; ++step) {
+    const TimePoint now = simulator_.GetTime();
+    for (size_t index = 0; index < streams.size(); ++index) {
+      if (step % streams[index].interval_steps != 0) continue;
+      const auto query =
+          std::make_shared<QueuedQuery>(Priority::kInteractive, now, now + milliseconds(20), index);
+      const bool is_admitted =
+          queue_.AddQuery(query, kReceiverIndex, false, admission_).status.ok();
+      // The queue first learns the service time and the usage.
+      refusal_counts[index] += !is_admitted && step > 1000;
+    }
+    while (free_time <= now) {
+      const auto query = TakeQuery();
+      if (query == nullptr) break;
+      const uint64_t byte_count = streams[query->index_key].byte_count;
+      free_time = std::max(free_time, now - kStep) + microseconds(byte_count / 4000);
+      queue_.RecordWork(*query, byte_count);
+      ASSERT_TRUE(query->index_key == 0 || step < 1000 ||
+                  now - query->arrival_time < milliseconds(5));
+    }
+    simulator_.RunFor(kStep);
+  }
+  EXPECT_THAT(refusal_counts, ::testing::ElementsAre(::testing::Gt(6000), 0, 0));
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -8,6 +8,8 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 
+#include "util/hash.h"
+
 namespace flashvec {
 namespace {
 
@@ -30,6 +32,11 @@ Priority GetPriority(const v1::SearchRequest& request, Duration timeout) {
                             ? timeout > kMaxInteractiveTimeout
                             : request.priority() == v1::PRIORITY_BATCH;
   return is_batch ? Priority::kBatch : Priority::kInteractive;
+}
+
+// A cached list is not read, and has at least one page.
+uint64_t EstimateListBytes(const v1::SearchCost& cost) {
+  return std::max(cost.drive_bytes_read(), cost.lists_scanned() * uint64_t{4096});
 }
 
 }  // namespace
@@ -61,6 +68,7 @@ SearchTask SearchScheduler::Search(v1::SearchRequest request, SearchOptions opti
   search->arrival_time = context_.loop.GetTime();
   search->deadline = ComputeDeadline(request, options.deadline, search->arrival_time);
   search->priority = GetPriority(request, search->deadline - search->arrival_time);
+  search->index_key = HashBytes(request.index());
   search->receiver = this;
   search->request = std::move(request);
   search->is_forwarded = options.is_forwarded;
@@ -149,7 +157,11 @@ SearchTask SearchScheduler::RunSearch(PendingSearch& search) {
                                                .priority = search.priority,
                                                .admission = search.admission,
                                                .is_forwarded = search.is_forwarded});
-  co_return co_await task;
+  absl::StatusOr<v1::SearchResponse> response = co_await task;
+  if (search.admission.status.ok()) {
+    group_->queue.RecordWork(search, response.ok() ? EstimateListBytes(response->cost()) : 0);
+  }
+  co_return response;
 }
 
 }  // namespace flashvec
