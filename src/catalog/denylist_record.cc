@@ -34,8 +34,9 @@ void SetDeniedIds(const std::optional<pb::ObjectRef>& object, std::span<const ui
   index.clear_denylist();
   index.clear_base_denylist();
   index.mutable_recent_denied_ids()->Assign(recent_ids.begin(), recent_ids.end());
-  if (object)
+  if (object) {
     *(recent_ids.empty() ? index.mutable_denylist() : index.mutable_base_denylist()) = *object;
+  }
   if (recent_ids.empty()) return;
   pb::ObjectRef& placeholder = *index.mutable_denylist();
   placeholder.set_key(kPlaceholderKey);

@@ -1,6 +1,6 @@
 #include "catalog/denylist_record.h"
 
-#include <vector>
+#include <array>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -10,7 +10,7 @@
 namespace flashvec {
 namespace {
 
-const std::vector<uint64_t> kRecentIds = {3, 5};
+constexpr std::array<uint64_t, 2> kRecentIds = {3, 5};
 
 pb::ObjectRef CreateObject(uint64_t checksum) {
   pb::ObjectRef object;

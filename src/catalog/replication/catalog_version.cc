@@ -41,7 +41,8 @@ bool CoversVersion(const CatalogVersion& version, const CatalogVersion& other) {
     if (entry == version.end() || entry->first != other_entry.first) {
       entry = version.find(other_entry.first);
     }
-    return (entry == version.end() ? RecordVersion() : entry++->second) >= other_entry.second;
+    if (entry == version.end()) return other_entry.second == RecordVersion();
+    return entry++->second >= other_entry.second;
   });
 }
 

@@ -270,8 +270,9 @@ void CatalogSimulation::InjectRelayFault() {
   for (const char* other_name : {"c0", "c1", kEtcd}) CutLink(relay_name, other_name);
   if (DrawEvent(0.5)) {
     const Duration pause = milliseconds(random_.NextBelow(10'000));
-    for (const char* other_name : {"c0", "c1"})
+    for (const char* other_name : {"c0", "c1"}) {
       processes_.at(other_name).resume_time = time_ + pause;
+    }
   }
   Run(milliseconds(random_.NextBelow(12'000)));
   if (DrawEvent(0.5)) {

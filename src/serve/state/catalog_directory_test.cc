@@ -14,7 +14,7 @@ constexpr int kIndexCount = 100;
 
 TEST(CatalogDirectoryTest, EveryWriteIsReadBackAndMostWriteOnlyTheChanges) {
   const TemporaryDirectory temporary_directory;
-  const std::filesystem::path path = temporary_directory.path();
+  const std::filesystem::path& path = temporary_directory.path();
   const CatalogDirectory directory(path);
   pb::CatalogRecords message;
   message.mutable_cluster()->set_cluster_id(1);

@@ -209,8 +209,9 @@ class CatalogNodeState final : public NodeState {
       const TimePoint now = Clock::now();
       if (index_count.value_or(0) > 0) denial_time = now;
       timeout = next_refresh_time - now;
-      if (index_count && now < std::min(next_refresh_time, denial_time + kMaxRefreshDelay))
+      if (index_count && now < std::min(next_refresh_time, denial_time + kMaxRefreshDelay)) {
         continue;
+      }
       Refresh();
       next_refresh_time =
           now + std::min<Duration>(kRefreshIntervalFactor * (Clock::now() - now), kMaxRefreshDelay);
