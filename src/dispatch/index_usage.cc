@@ -25,7 +25,8 @@ bool IndexUsage::IsLight(uint64_t index_key, TimePoint now) {
       max_byte_count_ = std::max(max_byte_count_, byte_count);
     }
   }
-  return byte_counts_[index_key % kSlotCount].load(std::memory_order_relaxed) < max_byte_count_ / 2;
+  return byte_counts_[index_key % kSlotCount].load(std::memory_order_relaxed) <
+         max_byte_count_ / 4 * 3;
 }
 
 }  // namespace flashvec

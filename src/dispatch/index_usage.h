@@ -19,8 +19,8 @@ class IndexUsage {
                                                    std::memory_order_relaxed);
   }
 
-  // Whether the index has lately had less than half the work of the busiest one. Calls must not be
-  // concurrent. The result is false for the first milliseconds after a long time without a call.
+  // Whether the index has lately had less than 3/4 of the work of the busiest one. Calls must not
+  // be concurrent. The result is false for the first milliseconds after a long time without a call.
   bool IsLight(uint64_t index_key, TimePoint now);
 
  private:

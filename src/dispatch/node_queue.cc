@@ -19,6 +19,10 @@ constexpr double kLongWaitWeight = 0.25;
 constexpr Duration kMaxOvertakingWork = std::chrono::milliseconds(2);
 // For this long after a refusal or a wait of half a timeout, light indexes are protected.
 constexpr Duration kOverloadDuration = std::chrono::milliseconds(250);
+// A protected query cannot overtake the reads that a thread has started, so for this long after one
+// the threads start fewer.
+constexpr Duration kProtectionDuration = std::chrono::seconds(1);
+constexpr Duration kMaxRunningWorkDuringProtection = AdmissionQueue::kMaxRunningWork / 4;
 
 // The mean start interval begins as this many samples of kInitialServiceTime on each thread.
 constexpr int64_t kInitialSampleCount = 16;
@@ -31,7 +35,9 @@ constexpr Duration kMinStartInterval = std::chrono::microseconds(1);
 }  // namespace
 
 NodeQueue::NodeQueue(size_t thread_count)
-    : credit_(kMaxWaitShare, kLongWaitWeight), is_thread_idle_(thread_count) {
+    : credit_(kMaxWaitShare, kLongWaitWeight),
+      protected_credit_(credit_),
+      is_thread_idle_(thread_count) {
   for (std::atomic<bool>& is_idle : is_thread_idle_) is_idle = true;
   for (Level& level : levels_) {
     level.start_interval = kInitialServiceTime / std::ssize(is_thread_idle_);
@@ -63,9 +69,11 @@ NodeQueue::Decision NodeQueue::AddQuery(const std::shared_ptr<QueuedQuery>& quer
     level.overload_end_time = now + kOverloadDuration;
   }
   const bool is_protected = now < level.overload_end_time && usage_.IsLight(query->index_key, now);
-  query->order_time = is_protected ? now : query->deadline;
+  query->order_time = is_protected ? TimePoint::min() : query->deadline;
   if (is_protected) {
-    earlier_count = level.queries.upper_bound({now, UINT64_MAX}) - level.queries.begin();
+    protection_end_time_.store(now + kProtectionDuration, std::memory_order_relaxed);
+    earlier_count =
+        level.queries.upper_bound({TimePoint::min(), UINT64_MAX}) - level.queries.begin();
   }
   if (earlier_count == 0 && (is_interactive || GetLevel(Priority::kInteractive).queries.empty())) {
     decision.thread_index = is_receiver_free && receiver_work == Duration::zero()
@@ -77,10 +85,10 @@ NodeQueue::Decision NodeQueue::AddQuery(const std::shared_ptr<QueuedQuery>& quer
                              std::clamp(level.last_work_ahead,
                                         receiver_work / std::ssize(is_thread_idle_), receiver_work);
   }
+  WaitCredit& credit = is_protected ? protected_credit_ : credit_;
   const bool may_wait =
-      is_interactive && !is_protected
-          ? credit_.AdmitWait(decision.expected_wait, timeout, level.start_interval)
-          : decision.expected_wait <= GetUsableTime(query->priority, timeout);
+      is_interactive ? credit.AdmitWait(decision.expected_wait, timeout, level.start_interval)
+                     : decision.expected_wait <= GetUsableTime(query->priority, timeout);
   if (decision.thread_index) {
     query->thread_index = *decision.thread_index;
     level.last_work_ahead = Duration::zero();
@@ -115,8 +123,11 @@ std::shared_ptr<QueuedQuery> NodeQueue::TakeQuery(size_t thread_index,
         first_deadlines_[static_cast<size_t>(priority)].load(std::memory_order_relaxed);
     if (deadline == TimePoint::max()) continue;
     // If the first query changes meanwhile, the AdmissionQueue still orders the thread's work.
+    const Duration max_running_work = now < protection_end_time_.load(std::memory_order_relaxed)
+                                          ? kMaxRunningWorkDuringProtection
+                                          : AdmissionQueue::kMaxRunningWork;
     const Duration work_ahead = admission.EstimateWorkAhead(priority, deadline);
-    const bool may_start = would_block ? work_ahead <= AdmissionQueue::kMaxRunningWork
+    const bool may_start = would_block ? work_ahead <= max_running_work
                                        : work_ahead == Duration::zero() ||
                                              (work_ahead <= kMaxOvertakingWork &&
                                               admission.HasWorkBehind(priority, deadline));

@@ -103,12 +103,16 @@ class NodeQueue {
   std::mutex mutex_;
   std::array<Level, 2> levels_;
   WaitCredit credit_;
+  // For the queries of light indexes during an overload, which together can also be too many.
+  WaitCredit protected_credit_;
   IndexUsage usage_;
   uint64_t query_count_ = 0;
 
   // Read without `mutex_`. The deadline of an empty level is TimePoint::max().
   alignas(ABSL_CACHELINE_SIZE) std::array<std::atomic<TimePoint>, 2> first_deadlines_;
   std::atomic<int64_t> interactive_count_ = 0;
+  // Until then, further protected queries are expected.
+  std::atomic<TimePoint> protection_end_time_ = TimePoint::min();
   std::vector<std::atomic<bool>> is_thread_idle_;
 };
 

@@ -169,6 +169,8 @@ TEST_F(NodeQueueTest, AnOverloadOfOneIndexRefusesNoQueryOfAnother) {
   const std::vector<Stream> streams = {{5, 6'000'000}, {4, 320'000}, {50, 1'000'000}};
   constexpr microseconds kStep(100);
   std::vector<int> refusal_counts(streams.size());
+  // The queue first learns the service time and the usage.
+  const TimePoint warm_time = simulator_.GetTime() + milliseconds(100);
   TimePoint free_time;
   for (int step = 0; step < 50'000; ++step) {
     const TimePoint now = simulator_.GetTime();
@@ -178,8 +180,7 @@ TEST_F(NodeQueueTest, AnOverloadOfOneIndexRefusesNoQueryOfAnother) {
           std::make_shared<QueuedQuery>(Priority::kInteractive, now, now + milliseconds(20), index);
       const bool is_admitted =
           queue_.AddQuery(query, kReceiverIndex, false, admission_).status.ok();
-      // The queue first learns the service time and the usage.
-      refusal_counts[index] += !is_admitted && step > 1000;
+      refusal_counts[index] += !is_admitted && now > warm_time;
     }
     while (free_time <= now) {
       const auto query = TakeQuery();
@@ -187,8 +188,8 @@ TEST_F(NodeQueueTest, AnOverloadOfOneIndexRefusesNoQueryOfAnother) {
       const uint64_t byte_count = streams[query->index_key].byte_count;
       free_time = std::max(free_time, now - kStep) + microseconds(byte_count / 4000);
       queue_.RecordWork(*query, byte_count);
-      ASSERT_TRUE(query->index_key == 0 || step < 1000 ||
-                  now - query->arrival_time < milliseconds(5));
+      if (query->index_key == 0 || query->arrival_time <= warm_time) continue;
+      ASSERT_LT(ToMilliseconds(now - query->arrival_time), 5) << "step " << step;
     }
     simulator_.RunFor(kStep);
   }
