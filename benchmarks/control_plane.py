@@ -13,6 +13,7 @@ import statistics
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -23,6 +24,14 @@ CALLER_COUNT = 32
 # Several times the recent ids that the leader merges into one object.
 DENIAL_COUNT = 600
 PUBLICATIONS_PER_MINUTE = 30
+REPORTED_FIELDS = (
+    "answered",
+    "refused",
+    "answered_qps",
+    "late",
+    "latency_mean_ms",
+    "latency_p999_ms",
+)
 LEASE_LOSS_MESSAGE = "this node may have missed a catalog change"
 
 
@@ -92,32 +101,47 @@ class ControlPlaneBenchmark:
             print(f"publication of {count} rows, beside 3M rows: {time_calls(build, 3)}")
         self.admin.cancel_build("large", large_build.version)
 
+    def run_bench(self, index: str, *arguments: object) -> dict[str, Any]:
+        report = run_flashvec(
+            self.options.binary, "--config", self.config, "bench", index,
+            "--queries", self.generate_rows(20_000), "--recall-queries", 0, *arguments,
+        )  # fmt: skip
+        return {name: report[name] for name in REPORTED_FIELDS}
+
+    def build_served_index(self, index: str, row_count: int) -> None:
+        if all(info.name != index for info in self.admin.get_status().indexes):
+            self.admin.build(index, self.generate_rows(row_count), "l2", k_range=(1000, 3000))
+
+    def measure_overload(self) -> None:
+        self.build_served_index("served", self.options.served_rows)
+        self.build_served_index("bystander", 20_000)
+        capacity = self.run_bench("served", "--saturate", "--duration-s", 3)["answered_qps"]
+        arguments = ("--rate", capacity / 10, "--duration-s", 10)
+        print("bystander alone:", self.run_bench("bystander", *arguments))
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            overload = executor.submit(
+                self.run_bench, "served", "--rate", 3 * capacity, "--duration-s", 12
+            )
+            print("bystander beside an overload:", self.run_bench("bystander", *arguments))
+            print(f"three times {capacity:.0f} queries/s:", overload.result())
+
     def measure_publications(self) -> None:
         def publish_version(number: int) -> float:
             return time_call(lambda: self.admin.build(f"minute{number % 10}", path, "l2"))
 
-        def run_queries(label: str) -> None:
-            report = run_flashvec(
-                self.options.binary, "--config", self.config, "bench", "served", "--queries",
-                self.generate_rows(20_000), "--rate", self.options.rate, "--duration-s", 60,
-                "--warmup-s", 2, "--recall-queries", 0,
-            )  # fmt: skip
-            names = ("answered", "refused", "latency_mean_ms", "latency_p999_ms", "goodput_qps")
-            print(f"queries {label}:", {name: report[name] for name in names})
-
         path, large_path = self.generate_rows(1000), self.generate_rows(3_000_000)
-        self.admin.build("served", self.generate_rows(200_000), "l2", k_range=(1000, 3000))
+        self.build_served_index("served", self.options.served_rows)
         print(f"publication alone: {format_durations([publish_version(n) for n in range(10)])}")
-        run_queries("alone")
         large_build = self.admin.start_build("large", large_path, "l2")
         time.sleep(10)
         with concurrent.futures.ThreadPoolExecutor(PUBLICATIONS_PER_MINUTE + 1) as executor:
-            queries = executor.submit(run_queries, "beside the builds")
+            arguments = ("--rate", self.options.rate, "--duration-s", 60)
+            queries = executor.submit(self.run_bench, "served", *arguments)
             publications = []
             for number in range(PUBLICATIONS_PER_MINUTE):
                 publications.append(executor.submit(publish_version, number))
                 time.sleep(60 / PUBLICATIONS_PER_MINUTE)
-            queries.result()
+            print("queries beside the builds:", queries.result())
             durations = format_durations([publication.result() for publication in publications])
         print(f"{PUBLICATIONS_PER_MINUTE} publications a minute beside 3M rows: {durations}")
         # This fails if the large build has finished too early.
@@ -181,6 +205,7 @@ MEASUREMENTS = {
     "denials": ControlPlaneBenchmark.measure_denials,
     "long-denylist": ControlPlaneBenchmark.measure_long_denylist,
     "leases": ControlPlaneBenchmark.measure_leases,
+    "overload": ControlPlaneBenchmark.measure_overload,
     "publications": ControlPlaneBenchmark.measure_publications,
 }
 
@@ -193,6 +218,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--indexes", type=int, default=2)
+    parser.add_argument("--served-rows", type=int, default=200_000)
     parser.add_argument("--denials", type=int, default=DENIAL_COUNT)
     parser.add_argument("--rate", type=float, default=500, help="queries/s beside publications")
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")

@@ -36,6 +36,10 @@ constexpr size_t kMaxHistoryIdCount = 1000;
 constexpr size_t kMergedIdCount = 256;
 constexpr size_t kMaxRecentIdCount = 1024;
 constexpr std::chrono::seconds kMergeRetryInterval(1);
+// etcd keeps every state of a record until its compaction. At this rate, and after a burst of this
+// duration's bytes, 20 minutes of denials take 0.9 GB of its default quota of 2 GiB.
+constexpr double kMaxRecordBytesPerSecond = 500e3;
+constexpr std::chrono::minutes kMaxBurstDuration(10);
 constexpr uint32_t kFirstFormatWithRecentIds = 5;
 
 // A node of an earlier release refuses the queries of an index that has them.
@@ -173,6 +177,7 @@ absl::StatusOr<std::optional<IndexEntry>> DenylistUpdater::TryUpdate(
   ASSIGN_OR_RETURN(DenylistChange change, ComputeChange(request, *index, *stored_ids));
   // An earlier attempt of the request may have held the mutex.
   ASSIGN_OR_RETURN(const bool is_repeated, editor_.IsRequestRecorded(*index, key));
+  if (!is_repeated) WaitForWriteBudget(index->ByteSizeLong());
   if (is_repeated || (read_ids.ok() && change.added_count == 0 && change.allowed_ids.empty())) {
     return editor_.EditIndexOnce(index->name(), key,
                                  [](pb::IndexRecord&) { return absl::OkStatus(); });
@@ -237,6 +242,15 @@ absl::StatusOr<DenylistUpdater::SharedIds> DenylistUpdater::ReadStoredIds(
     state.SetStoredIds(ref, std::move(ids));
   }
   return state.stored_ids;
+}
+
+void DenylistUpdater::WaitForWriteBudget(size_t record_bytes) {
+  const TimePoint now = Clock::now();
+  std::unique_lock lock(mutex_);
+  budget_time_ = std::max(budget_time_, now) + FromSeconds(record_bytes / kMaxRecordBytesPerSecond);
+  const Duration delay = budget_time_ - now - kMaxBurstDuration;
+  lock.unlock();
+  if (delay > Duration::zero()) SleepUnlessStopped(delay, editor_.GetStopToken());
 }
 
 void DenylistUpdater::RunMerges(const std::stop_token& stop_token) {

@@ -65,6 +65,8 @@ class DenylistUpdater {
                                                       const RequestKey& key, IndexState& state,
                                                       bool may_write_object);
   absl::StatusOr<SharedIds> ReadStoredIds(const pb::IndexRecord& index, IndexState& state);
+  // Keeps a long series of denials from filling etcd.
+  void WaitForWriteBudget(size_t record_bytes);
   void RunMerges(const std::stop_token& stop_token);
   absl::Status MergeRecentIds(const std::string& name);
   absl::StatusOr<pb::ObjectRef> StageDenylist(const pb::IndexRecord& index,
@@ -77,13 +79,15 @@ class DenylistUpdater {
   CatalogSync& sync_ = leader_.sync();
   ObjectStore& store_;
 
-  // Guards the containers below, and is never held during I/O.
+  // Guards the members below, and is never held during I/O.
   std::mutex mutex_;
   // By node id: when a wait for the node last timed out.
   std::map<std::string, TimePoint> straggler_times_;
   // These two are by index.
   std::map<std::string, IndexState> index_states_;
   std::map<std::string, DenylistHistory> histories_;
+  // When the records written so far would have been written at the sustained rate.
+  TimePoint budget_time_;
   // Index names.
   std::deque<std::string> pending_merges_;
   SteadyConditionVariable merge_requested_;
