@@ -155,3 +155,8 @@ def test_version_with_precise_lists_is_refused_once_the_drives_are_full(start_cl
         publish_indexes()
     assert read_manifest(cluster, "serving").codec.HasField("precise_list_encoding")
     assert 0 in cluster.connect().search("items", base[0], k=K, timeout=60).ids
+
+
+@pytest.mark.parametrize("indexes", [2 * "abc" + "d", 3 * "abc"])
+def test_added_index_fits_beside_precise_lists_with_two_replicas(start_cluster, tmp_path, indexes):
+    run_daily_builds(start_cluster, tmp_path, 16, indexes, nodes=2, replicas=2)

@@ -352,6 +352,17 @@ class AdminClient:
         )
         return self._change_index("SetDefaultTag", request)
 
+    def set_quota(
+        self, index: str, quota_bytes: int, *, request_id: str = ""
+    ) -> admin_pb.IndexInfo:
+        """Sets the drive space of one version with all of its replicas. 0 selects a fair share."""
+        if not 0 <= quota_bytes < 2**64:
+            raise InvalidArgumentError(f"quota_bytes is {quota_bytes}; expected 0 to 2**64 - 1")
+        request = admin_pb.SetDriveQuotaRequest(
+            index=index, quota_bytes=quota_bytes, request_id=request_id
+        )
+        return self._change_index("SetDriveQuota", request)
+
     def drop_index(self, index: str, *, request_id: str = "") -> admin_pb.IndexInfo:
         """Deletes the index with all of its versions and its denylist."""
         request = admin_pb.DropIndexRequest(index=index, request_id=request_id)

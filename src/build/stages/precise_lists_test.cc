@@ -95,22 +95,6 @@ TEST_F(ChoosePreciseListsTest, FitsThemBesideExplicitCopiesAndBits) {
   EXPECT_EQ(ChooseBits(32), 12);
 }
 
-TEST_F(ChoosePreciseListsTest, LowersThePrecisionToFitTheSpaceThatOtherIndexesLeave) {
-  spec_.set_max_overlapping_bytes(10'000 * kVectorCount);
-  spec_.set_max_precise_copy_bytes(500 * kVectorCount);
-  EXPECT_EQ(ChooseBits(32), 32);
-  spec_.set_max_precise_copy_bytes(180 * kVectorCount);
-  EXPECT_EQ(ChooseBits(32), 12);
-}
-
-TEST_F(ChoosePreciseListsTest, KeepsThoseThatFitTheSpaceOfTheDefaultCopies) {
-  spec_.set_max_overlapping_bytes(10'000 * kVectorCount);
-  for (uint64_t bytes_per_vector = 0; bytes_per_vector <= 500; bytes_per_vector += 50) {
-    spec_.set_max_precise_copy_bytes(bytes_per_vector * kVectorCount);
-    EXPECT_EQ(ChooseBits(128), 12) << "bytes_per_vector=" << bytes_per_vector;
-  }
-}
-
 constexpr size_t kRowCount = 6000;
 constexpr size_t kK = 10;
 

@@ -85,17 +85,6 @@ ListBytes EstimateListBytes(uint64_t vector_count, const pb::Codec& codec,
           entry_bytes * static_cast<double>(space.cold_entry_count()) + value_bytes};
 }
 
-// The space for one copy of an index with precise lists that the other indexes leave, and at least
-// its size with the default copies and no precise lists, which they do not limit.
-double GetMaxPreciseCopyBytes(const pb::BuildSpec& spec, uint64_t vector_count,
-                              const pb::Codec& codec) {
-  if (!spec.has_max_precise_copy_bytes()) return HUGE_VAL;
-  const auto [hot_bytes_per_copy, cold_bytes] =
-      EstimateListBytes(vector_count, codec, pb::ListSpace());
-  return std::max(static_cast<double>(spec.max_precise_copy_bytes()),
-                  ClusteringOptions().copies * hot_bytes_per_copy + cold_bytes);
-}
-
 // The copies of the index that ResolveShardScheme would use without a limit of space.
 double CountUsefulIndexCopies(const pb::BuildSpec& spec) {
   if (spec.shard_overlap() > 0) return spec.shard_overlap() * spec.replica_count();
@@ -112,12 +101,10 @@ double CountRequiredIndexCopies(const pb::BuildSpec& spec) {
 
 // The most ClusteringOptions::copies with which one copy of the index fits `copy_bytes`, including
 // the precise lists of `codec`. May be negative. Without hot entries in `space`, all rows are hot.
-double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
-                                       const pb::Codec& codec, const pb::ListSpace& space,
-                                       double copy_bytes) {
-  const double max_bytes = std::min(copy_bytes, GetMaxPreciseCopyBytes(spec, vector_count, codec));
+double ComputeCopiesBesidePreciseLists(uint64_t vector_count, const pb::Codec& codec,
+                                       const pb::ListSpace& space, double copy_bytes) {
   const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
-  return (max_bytes - EstimatePreciseListBytes(vector_count, codec) - cold_bytes) /
+  return (copy_bytes - EstimatePreciseListBytes(vector_count, codec) - cold_bytes) /
          hot_bytes_per_copy;
 }
 
@@ -140,7 +127,7 @@ double ComputeCopiesOfFewestReplicas(const pb::BuildSpec& spec, uint64_t vector_
   const double copy_bytes =
       ComputeCopyBytes(spec, vector_count, codec, SpaceLimit::kFlashBudget,
                        std::min<double>(spec.replica_count(), CountUsefulIndexCopies(spec)));
-  return ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space, copy_bytes);
+  return ComputeCopiesBesidePreciseLists(vector_count, codec, space, copy_bytes);
 }
 
 // ComputeMaxListCopies without precise lists and without its lower limit.
@@ -235,7 +222,7 @@ bool HasSpaceForPreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
   const double copy_bytes =
       ComputeCopyBytes(spec, vector_count, codec, limit, CountRequiredIndexCopies(spec));
   return MakePreciseListProto(codec).list_capacity() > 0 &&
-         ComputeCopiesBesidePreciseLists(spec, vector_count, codec, pb::ListSpace(), copy_bytes) >=
+         ComputeCopiesBesidePreciseLists(vector_count, codec, pb::ListSpace(), copy_bytes) >=
              (spec.copies() > 0 ? spec.copies() : default_copies);
 }
 
@@ -253,8 +240,8 @@ double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
         ComputeCopyBytes(spec, vector_count, codec,
                          fits_budget ? SpaceLimit::kFlashBudget : SpaceLimit::kSpareDrives,
                          CountUsefulIndexCopies(spec));
-    copies = std::min(
-        copies, ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space, copy_bytes));
+    copies =
+        std::min(copies, ComputeCopiesBesidePreciseLists(vector_count, codec, space, copy_bytes));
   }
   return std::max(kMinListCopies, copies);
 }

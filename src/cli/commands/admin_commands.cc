@@ -222,6 +222,15 @@ void AddVersionCommands(CommandLine& command_line) {
                   "A served tag, or \"\" for the versions without one")
       ->required();
   AddAllowSchemaChangeFlag(set_default, default_request);
+  auto [set_quota, quota_request] = AddIndexCall<&Admin::SetDriveQuota, v1::SetDriveQuotaRequest>(
+      command_line, "set-quota", "Reserve and limit the drive space of an index's versions");
+  set_quota
+      .add_option_function<uint64_t>(
+          "--size-mb",
+          [&request = quota_request](uint64_t size_mb) { request.set_quota_bytes(size_mb << 20); },
+          "For one version with all of its replicas; 0 selects a fair share")
+      ->required()
+      ->check(MakeRangeValidator(0, 1e12));
   AddIndexCall<&Admin::DropIndex, v1::DropIndexRequest>(
       command_line, "drop", "Delete an index with all of its versions and its denylist");
 }

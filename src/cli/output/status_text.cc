@@ -125,9 +125,12 @@ std::string FormatIndex(const v1::IndexInfo& index) {
                     FormatTime(summary.creation_unix_seconds()), summary.input(),
                     absl::StrJoin(notes, "; ")});
   }
-  return StrFormat("Index %s: epoch %d, %s%d denied ids%s\n%s", index.name(), index.epoch(),
+  return StrFormat("Index %s: epoch %d, %s%d denied ids%s%s\n%s", index.name(), index.epoch(),
                    index.revision() == 0 ? "" : StrCat("revision ", index.revision(), ", "),
                    index.denied_id_count(),
+                   index.drive_quota_bytes() == 0
+                       ? ""
+                       : ", drive quota " + FormatBytes(index.drive_quota_bytes()),
                    index.is_publication_held() ? ", publication held until `flashvec release`" : "",
                    FormatTable(rows));
 }

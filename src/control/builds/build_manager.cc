@@ -308,9 +308,6 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_node_count(request.shard_count() != 0 ? 0 : sizes.node_count);
   record.set_replica_count(sizes.replica_count);
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
-  if (sizes.max_precise_copy_bytes) {
-    record.set_max_precise_copy_bytes(*sizes.max_precise_copy_bytes);
-  }
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
 
   const pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);

@@ -64,9 +64,6 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_node_count(record.node_count());
   spec.set_replica_count(record.replica_count());
   spec.set_max_overlapping_bytes(record.max_overlapping_bytes());
-  if (record.has_max_precise_copy_bytes()) {
-    spec.set_max_precise_copy_bytes(record.max_precise_copy_bytes());
-  }
   spec.set_min_vector_count(record.min_vector_count());
   spec.set_max_extra_thread_count(record.max_extra_thread_count());
   if (record.has_base_manifest()) {

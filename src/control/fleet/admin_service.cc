@@ -75,6 +75,12 @@ class AdminService final : public v1::AdminService::Service {
                          [&](FleetManager& fleet) { return fleet.SetDefaultTag(*request); });
   }
 
+  grpc::Status SetDriveQuota(grpc::ServerContext* context, const v1::SetDriveQuotaRequest* request,
+                             v1::IndexInfo* response) override {
+    return HandleCommand(*context, other_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.SetDriveQuota(*request); });
+  }
+
   grpc::Status DropIndex(grpc::ServerContext* context, const v1::DropIndexRequest* request,
                          v1::IndexInfo* response) override {
     return HandleCommand(*context, drop_calls_, *request, *response,

@@ -41,8 +41,9 @@ v1::ShardInfo DescribeShard(const pb::IndexRecord& index, const pb::ShardRecord&
 }
 
 bool HasLoadedEverything(const pb::NodeRecord& node, const pb::IndexRecord& index) {
-  if (HasDenylistObject(index) && !HasLoadedItem(node, GetDenylistObject(index).checksum()))
+  if (HasDenylistObject(index) && !HasLoadedItem(node, GetDenylistObject(index).checksum())) {
     return false;
+  }
   return std::ranges::all_of(ListLoadedVersions(index), [&](uint64_t version) {
     return std::ranges::all_of(ListRequiredItems(index, version, node.id()),
                                [&](uint64_t item_id) { return HasLoadedItem(node, item_id); });
@@ -171,6 +172,7 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
   }
   info.set_last_dropped_version(index.last_dropped_version());
   info.set_has_writes(index.has_writes());
+  info.set_drive_quota_bytes(index.drive_quota_bytes());
   info.set_trimmed_revision(index.trimmed_revision());
   info.set_denylist_revision(index.denylist_revision());
   info.set_denied_id_count(GetDenylistObject(index).size() / sizeof(uint64_t) +

@@ -14,6 +14,7 @@
 #include "control/fleet/catalog_leader.h"
 #include "control/fleet/cluster_status.h"
 #include "control/fleet/denylist_updater.h"
+#include "control/fleet/drive_quota.h"
 #include "control/fleet/node_admin.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/reconcile_loop.h"
@@ -308,6 +309,24 @@ class EtcdFleetManager final : public FleetManager {
     return AcknowledgeIndex(*entry);
   }
 
+  absl::StatusOr<v1::IndexInfo> SetDriveQuota(const v1::SetDriveQuotaRequest& request) override {
+    const RequestKey key(request);
+    const auto set_quota = [&]() -> absl::StatusOr<IndexEntry> {
+      RETURN_IF_ERROR(leader_.CheckWriteQuorum().status());
+      const std::lock_guard lock(quota_mutex_);
+      ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+      const DriveQuotas quotas(catalog, ListExpectedNodes(options_, catalog),
+                               options_.replica_count);
+      return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
+        RETURN_IF_ERROR(quotas.CheckQuotaFits(record, request.quota_bytes()));
+        record.set_drive_quota_bytes(request.quota_bytes());
+        return absl::OkStatus();
+      });
+    };
+    ASSIGN_OR_RETURN(const IndexEntry entry, CommitOnce(request.index(), key, set_quota));
+    return AcknowledgeIndex(*entry);
+  }
+
   absl::StatusOr<v1::IndexInfo> DropIndex(const v1::DropIndexRequest& request) override {
     ASSIGN_OR_RETURN(const IndexEntry entry,
                      CommitEdit(request, [](pb::IndexRecord& record, const Catalog&) {
@@ -419,6 +438,8 @@ class EtcdFleetManager final : public FleetManager {
   DenylistUpdater denylist_updater_;
   ReconcileLoop reconcile_loop_;
   LostMembers lost_members_;
+  // Keeps two quotas from reserving the same space.
+  std::mutex quota_mutex_;
   std::mutex write_report_mutex_;
   WriteReport write_report_;
   BackgroundCalls store_calls_;

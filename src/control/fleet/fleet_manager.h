@@ -149,6 +149,7 @@ class FleetManager {
   virtual absl::StatusOr<v1::IndexInfo> Release(const v1::ReleaseRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> SetDefaultTag(const v1::SetDefaultTagRequest& request) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> SetDriveQuota(const v1::SetDriveQuotaRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> DropIndex(const v1::DropIndexRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> UpdateDenylist(
       const v1::UpdateDenylistRequest& request) = 0;

@@ -177,6 +177,20 @@ TEST_F(PlacementTest, MovesTheReplicasOfALeavingNodeToDifferentNodes) {
   for (const pb::ShardPlacement* shard : shards) EXPECT_THAT(shard->nodes(), SizeIs(2));
 }
 
+TEST_F(PlacementTest, ManyNodesShareTheIndexesOfALostOne) {
+  AddNodes(20);
+  std::vector<Shards> indexes;
+  while (indexes.size() < 300) indexes.push_back(PlaceShards(1));
+  const PlacementNodes old_nodes = nodes_;
+  nodes_["n00"].is_available = false;
+  nodes_["n00"].is_leaving = true;
+  for (const Shards& shards : indexes) placer_.RestoreReplicas(shards, /*is_loading=*/false);
+  EXPECT_EQ(nodes_["n00"].retiring_bytes, 30 * kShardBytes);
+  for (const auto& [node_id, node] : nodes_) {
+    EXPECT_LE(node.assigned_bytes, old_nodes.at(node_id).assigned_bytes + 2 * kShardBytes);
+  }
+}
+
 TEST_F(PlacementTest, MovesOnlyTheExcessOffANodeThatLostCapacity) {
   AddNodes(4);
   const Shards shards = PlaceShards(4);

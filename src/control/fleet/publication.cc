@@ -838,7 +838,9 @@ void ClearIndex(pb::IndexRecord& index) {
   index.clear_expired_revision();
   index.clear_revision_times();
   index.clear_denylist();
+  index.clear_base_denylist();
   index.clear_recent_denied_ids();
+  index.clear_drive_quota_bytes();
   index.clear_staged_denylist();
   index.clear_tags();
   index.clear_versions();

@@ -7,7 +7,7 @@
 
 #include "catalog/records.h"
 #include "catalog/replication/membership.h"
-#include "control/fleet/precise_list_space.h"
+#include "control/fleet/drive_quota.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/retention.h"
 #include "control/fleet/standby_space.h"
@@ -98,20 +98,13 @@ absl::Status PlaceAfterUnloading(pb::IndexRecord reduced_index, uint64_t version
   return absl::OkStatus();
 }
 
-// Whether the pending `version` has precise lists, or would fit without the versions that do.
-bool IsBlockedByPreciseLists(std::span<const pb::IndexRecord> indexes, pb::IndexRecord index,
-                             uint64_t version, uint32_t replica_count,
-                             const PlacementNodes& nodes) {
-  if (index.versions().at(version).has_precise_lists()) return true;
-  PlacementNodes reduced_nodes = SubtractPreciseVersions(indexes, nodes);
-  Placer placer(replica_count, reduced_nodes);
-  return PlaceVersion(index, version, placer).ok();
-}
-
 // Unloads other replicas only if the pending `version` then fits. `index` is one of `indexes`.
 absl::Status PlacePendingVersion(std::span<pb::IndexRecord> indexes, pb::IndexRecord& index,
                                  uint64_t version, const Catalog& catalog, uint32_t replica_count,
                                  PlacementNodes& nodes) {
+  const size_t node_count =
+      std::ranges::count_if(nodes, [](const auto& node) { return node.second.AcceptsReplicas(); });
+  RETURN_IF_ERROR(CheckWithinQuota(index, version, std::min<size_t>(replica_count, node_count)));
   const auto try_placement = [&](uint32_t standby_replica_count) {
     absl::Status status;
     for (const bool displaces_canary : {false, true}) {
@@ -129,12 +122,10 @@ absl::Status PlacePendingVersion(std::span<pb::IndexRecord> indexes, pb::IndexRe
     return status;
   };
   absl::Status status = try_placement(replica_count);
-  if (!absl::IsResourceExhausted(status) ||
-      !IsBlockedByPreciseLists(indexes, index, version, replica_count, nodes)) {
-    return status;
-  }
-  // Only publications free the space of precise lists, so a refusal would be permanent.
-  return try_placement(std::min(replica_count, kMinStandbyReplicaCount));
+  if (!absl::IsResourceExhausted(status) || replica_count <= kMinStandbyReplicaCount) return status;
+  // A version above its index's present share shrinks only by a publication, so a refusal would be
+  // permanent.
+  return try_placement(kMinStandbyReplicaCount);
 }
 
 // Moves one replica of each missing shard to a node that has finished loading. The first replica

@@ -1,12 +1,12 @@
 #include "control/fleet/shard_sizes.h"
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include <gtest/gtest.h>
 
 #include "catalog/records.h"
+#include "control/fleet/drive_quota.h"
 #include "storage/objects/version_files.h"
 #include "util/testing/status_assertions.h"
 
@@ -89,56 +89,77 @@ TEST_F(NodeAvailabilityTest, SizesIncludeEveryMemberWhileAMajorityIsDownForLong)
   EXPECT_EQ(ComputeVersionBytes(), kCapacityBytes);
 }
 
-// Two replicas leave 1,920 bytes for copies.
-class PreciseListSpaceTest : public NodeAvailabilityTest {
+// The drives have 3,840 usable bytes.
+class DriveQuotaTest : public NodeAvailabilityTest {
  protected:
-  // Version 1 is served.
-  pb::IndexRecord& AddIndex(const std::string& name, uint64_t copy_bytes, bool has_precise_lists) {
+  // Version 1 is served, and its two replicas take `version_bytes`.
+  pb::IndexRecord& AddIndex(const std::string& name, uint64_t version_bytes) {
     const auto index = std::make_shared<pb::IndexRecord>();
-    pb::VersionRecord& version = (*index->mutable_versions())[1];
-    version.set_copy_bytes(copy_bytes);
-    version.set_has_precise_lists(has_precise_lists);
+    index->set_name(name);
+    (*index->mutable_versions())[1].mutable_summary()->set_list_bytes(version_bytes / 2);
     (*index->mutable_tags())[""].set_current_version(1);
     catalog_.indexes[name].record = index;
     return *index;
   }
 
-  std::optional<uint64_t> ComputeLimit(const std::string& model_tag = "") const {
-    return ComputeShardSizes(options_, catalog_, "items", model_tag).max_precise_copy_bytes;
+  DriveQuotas CreateQuotas() const {
+    return {catalog_, ListExpectedNodes(options_, catalog_), options_.replica_count};
+  }
+
+  uint64_t ComputeLimit(const std::string& model_tag = "") const {
+    return CreateQuotas().ComputeBuildBytes("items", model_tag);
   }
 };
 
-TEST_F(PreciseListSpaceTest, CountsTwoVersionsOfEachTagAndOnePublication) {
-  AddIndex("items", 300, /*has_precise_lists=*/false);
-  EXPECT_EQ(ComputeLimit(), 1920 / 3);
-  EXPECT_EQ(ComputeLimit("second"), 1920 / 5);
-  AddIndex("other", 600, /*has_precise_lists=*/true);
-  EXPECT_EQ(ComputeLimit(), 1920 / 5);
+TEST_F(DriveQuotaTest, CountsTwoVersionsOfEachTagAndOnePublication) {
+  AddIndex("items", 600);
+  EXPECT_EQ(ComputeLimit(), kCapacityBytes);
+  EXPECT_EQ(ComputeLimit("second"), 3840 / 5);
+  AddIndex("other", 600);
+  EXPECT_EQ(ComputeLimit(), 3840 / 5);
 }
 
-TEST_F(PreciseListSpaceTest, ReservesLittleForASmallIndex) {
-  AddIndex("other", 30, /*has_precise_lists=*/false);
-  EXPECT_EQ(ComputeLimit(), (1920 - 2 * 60) / 3);
+TEST_F(DriveQuotaTest, DoesNotDependOnTheLoadedVersionsOfTheSameTag) {
+  pb::ShardPlacement& placement = (*AddIndex("items", 600).mutable_placements())[kShardId];
+  placement.set_list_bytes(900);
+  for (const char* node_id : {"a", "b", "c", "d"}) placement.add_nodes(node_id);
+  EXPECT_EQ(ComputeLimit(), kCapacityBytes);
 }
 
-TEST_F(PreciseListSpaceTest, ReservesTheWholeSizeOfARefusedVersionOfAnEarlierRelease) {
-  pb::IndexRecord& index = AddIndex("other", 0, /*has_precise_lists=*/false);
+TEST_F(DriveQuotaTest, ReservesLittleForASmallIndex) {
+  AddIndex("other", 240);
+  EXPECT_EQ(ComputeLimit(), (3840 - 2 * 480) / 3);
+}
+
+TEST_F(DriveQuotaTest, ReservesTheWholeSizeOfALargeVersionAlsoIfItWasRefused) {
+  pb::IndexRecord& index = AddIndex("other", 1200);
+  EXPECT_EQ(ComputeLimit(), (3840 - 3 * 1200) / 2);
   index.clear_tags();
-  pb::VersionRecord& version = index.mutable_versions()->at(1);
-  version.mutable_summary()->set_list_bytes(600);
-  EXPECT_EQ(ComputeLimit(), 1920 / 3);
-  *version.mutable_refusal() = ToErrorRecord(absl::ResourceExhaustedError("no space"));
-  EXPECT_EQ(ComputeLimit(), (1920 - 3 * 600) / 2);
+  EXPECT_EQ(ComputeLimit(), kCapacityBytes);
+  *index.mutable_versions()->at(1).mutable_refusal() =
+      ToErrorRecord(absl::ResourceExhaustedError("no space"));
+  EXPECT_EQ(ComputeLimit(), (3840 - 3 * 1200) / 2);
 }
 
-TEST_F(PreciseListSpaceTest, HasNoLimitIfOmittingPreciseListsCannotSuffice) {
-  AddIndex("other", 700, /*has_precise_lists=*/false);
-  EXPECT_EQ(ComputeLimit(), std::nullopt);
-}
-
-TEST_F(PreciseListSpaceTest, ALargeNodeHoldsOnlyOneReplica) {
+TEST_F(DriveQuotaTest, ALargeNodeHoldsOnlyOneReplica) {
   AddRunningNode("a").set_drive_capacity_bytes(100 * kCapacityBytes);
-  EXPECT_EQ(ComputeLimit(), 960);
+  EXPECT_EQ(ComputeLimit(), 2 * 960);
+}
+
+TEST_F(DriveQuotaTest, AQuotaIsReservedThreeTimesAndLimitsItsIndex) {
+  pb::IndexRecord& items = AddIndex("items", 100);
+  pb::IndexRecord& other = AddIndex("other", 600);
+  EXPECT_OK(CreateQuotas().CheckQuotaFits(other, 1180));
+  EXPECT_THAT(CreateQuotas().CheckQuotaFits(other, 1181),
+              IsError(absl::StatusCode::kResourceExhausted, "three times"));
+  other.set_drive_quota_bytes(1000);
+  EXPECT_EQ(ComputeLimit(), 840 / 3);
+  EXPECT_FALSE(CreateQuotas().CheckQuotaFits(items, 281).ok());
+  items.set_drive_quota_bytes(100);
+  EXPECT_EQ(ComputeLimit(), 90);
+  EXPECT_OK(CheckWithinQuota(items, 1, 2));
+  EXPECT_THAT(CheckWithinQuota(items, 1, 3),
+              IsError(absl::StatusCode::kResourceExhausted, "set-quota"));
 }
 
 }  // namespace

@@ -132,17 +132,10 @@ TEST_F(StandbySpaceTest, KeepsAShardThatAlsoBelongsToAServedVersion) {
   EXPECT_EQ(GetReplicas("b", 1).size(), kNodeCount);
 }
 
-// Version 1 has precise lists, and version 3 of the same index is pending.
-class PreciseStandbySpaceTest : public StandbySpaceTest {
+// Version 3 of the index is pending.
+class RequiredStandbySpaceTest : public StandbySpaceTest {
  protected:
-  PreciseStandbySpaceTest() {
-    GetVersion(1).set_has_precise_lists(true);
-    RequestThirdVersion("b");
-  }
-
-  pb::VersionRecord& GetVersion(uint64_t version) {
-    return indexes_["b"].mutable_versions()->at(version);
-  }
+  RequiredStandbySpaceTest() { RequestThirdVersion("b"); }
 
   void RunRoundWithReplicas(uint32_t replica_count) {
     FleetOptions options;
@@ -152,7 +145,7 @@ class PreciseStandbySpaceTest : public StandbySpaceTest {
   }
 };
 
-TEST_F(PreciseStandbySpaceTest, StandbyKeepsTwoOfItsRequiredReplicas) {
+TEST_F(RequiredStandbySpaceTest, StandbyKeepsTwoOfItsRequiredReplicas) {
   RunRoundWithReplicas(kNodeCount - 2);
   ASSERT_EQ(GetTag("b").pending_version(), 3);
   ASSERT_EQ(GetTag("b").previous_version(), 1);
@@ -160,7 +153,7 @@ TEST_F(PreciseStandbySpaceTest, StandbyKeepsTwoOfItsRequiredReplicas) {
   EXPECT_EQ(GetReplicas("b", 2).size(), kNodeCount);
 }
 
-TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionIfTwoReplicasAreTooMany) {
+TEST_F(RequiredStandbySpaceTest, KeepsTheRollbackVersionIfTwoReplicasAreTooMany) {
   RunRoundWithReplicas(kNodeCount);
   EXPECT_EQ(GetTag("b").pending_version(), 0);
   ASSERT_EQ(GetTag("b").previous_version(), 1);
