@@ -47,7 +47,10 @@ class WriteCheck:
             self.vectors[ids] = self.dataset[len(self.vectors) + self.is_written.sum() :][
                 : len(ids)
             ]
-            attributes = {name: values[ids] for name, values in self.attributes.items()}
+            attributes = {
+                name: values[ids] if values.ndim == 1 else values[ids].tolist()
+                for name, values in self.attributes.items()
+            }
             client.upsert(INDEX, ids, self.vectors[ids], attributes)
         elif self.kind == "update":
             self.attributes["price"][ids] = self.generator.integers(VALUE_COUNT, size=len(ids))
