@@ -1,5 +1,7 @@
 # Precise lists stopped the daily publications of several indexes
 
+The limit below was later replaced by [one quota](drive-quota.md).
+
 **Found by** independent testers of precise lists (models).
 
 **Symptom.** With three or more indexes on drives that hold the versions of 0.3.0, every publication was refused with
@@ -54,4 +56,4 @@ drives, publications are refused until one passes `--discard-rollback-version`. 
 rollback for a day. Both silently weaken a promise, so neither was built. An index that is never built again keeps its precise lists.
 
 **Tests.** `PreciseListSpaceTest`, `PreciseStandbySpaceTest`, `ChoosePreciseListsTest`, the daily builds
-in `tests/test_precise_list_space.py`, and an expected failure in `tests/test_known_issues_drive_space.py`.
+in `tests/test_precise_list_space.py`.

@@ -1,0 +1,40 @@
+# Leases without a leader, in linear traffic
+
+## Problem
+
+Without a leader, each node called every other once a second, and each message listed every index twice. With 100 nodes on one
+machine that took 16.7% of a core on each. With a leader, each response listed nearly all members as silent, and each request
+all of their incarnations.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A committee of five voters | Not built: the loss of three particular nodes and the controller would stop 100 |
+| Any node passes on its lease | Unsafe. The leader skips its wait for a node that a write quorum has not heard from, but that node may hold a lease through a third. The simulation finds this as `kDelegateEveryGrant` |
+| The same, and the leader waits for every node's report | Not built: a leader of 0.4.0 does not |
+| **Only from the grants of nodes without a leader, which then report nobody as silent** | Chosen. The leader's rule is unchanged, and nodes of 0.4.0 give no such grants, so their peers call them directly |
+
+A delegate passes on only the rest of its lease, and only to a node with the same cluster record. The requests of the other
+nodes are its quorum, so it makes no calls of its own.
+
+In the simulation, 40 s without a leader and with the failure of a delegate take 11.6 messages a second for each of 10 nodes,
+and 11.8 for each of 30. Calls to every peer would take 18 and 58. [docs/benchmarks.md](../docs/benchmarks.md#control-plane) has
+the CPU time on real processes.
+
+Versions are sent as differences from one that the receiver has. An earlier step sent only a digest of equal versions, which
+left every message after a change with an entry for each index.
+
+## Checks
+
+- All seeded fault mixes pass with their former seeds, and still find the fourteen earlier planted bugs. A new mix has nodes that
+  reach only one peer, and finds two more.
+- Five nodes went from 0.4.0 to this code in three steps. The controller was paused for 12 s after each, and no lease lapsed.
+
+**A node that cannot write its disk** delays no command, if it reports the change after the quorum had it. That rule was
+reviewed again: a successor with the old disk needs a read quorum after its start, which has the change. The former simulation
+made one disk unwritable at the start, and soon repaired it. A new mix does so throughout, without a violation in 300 seeds.
+It is weak evidence: 300 seeds did not find a planted bug that counts an unsaved change in the write quorum.
+
+**Cost.** For 5.5 s after any gap in the leader's grants, a command waits for a dead node again. A minority that has lost the leader
+while the others have not gets no delegated lease, and calls all peers.
