@@ -104,9 +104,9 @@ def main() -> None:
         options.workers,
         options.nodes,
         options.generators,
-        options.index,
         options.dataset,
         options.norm_sigma,
+        options.index,
     )
     try:
         options.run_step(host, options)

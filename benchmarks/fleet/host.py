@@ -46,10 +46,10 @@ class Host:
     workers: list[str]
     nodes: list[str]
     generators: list[str]
-    index: str = "items"
     dataset: str = "preset"
     # See TowerOptions.
     norm_sigma: float = 0
+    index: str = "items"
 
     @property
     def address(self) -> str:
