@@ -81,7 +81,7 @@ absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionM
   };
   const absl::Status status =
       ReadLogRecords(store, manifest.index(), manifest.base_revision(), revision, apply_record);
-  if (IsMissingOrDamaged(status)) return rows;
+  if (IsMissingOrDamaged(status) || absl::IsOutOfRange(status)) return rows;
   RETURN_IF_ERROR(status);
   EstimateCounts(manifest.vector_count(), states, rows);
   sample.clear_ids();
