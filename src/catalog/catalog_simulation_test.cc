@@ -488,5 +488,23 @@ TEST(CatalogSimulationTest, WithoutALeaderTheTrafficIsLinearInTheNodesAlsoIfDele
   }
 }
 
+TEST(CatalogSimulationTest, ManyNodesRegainTheirLeasesWithoutALeaderAndPollSlowlyUntilThen) {
+  constexpr int kNodeCount = 30;
+  CatalogSimulation simulation(kNodeCount, 0);
+  for (int index = 0; index < kNodeCount; ++index) simulation.Isolate(GetNodeName(index));
+  simulation.Run(seconds(5));
+  ASSERT_THAT(simulation.ListServingNodes(), SizeIs(0));
+  const uint64_t initial_count = simulation.packet_count();
+  simulation.Run(seconds(5));
+  // Each node makes 50 calls a second.
+  EXPECT_LT(simulation.packet_count() - initial_count, 5 * kNodeCount * 55);
+
+  simulation.EndFaults();
+  for (const char* name : {"c0", "c1", CatalogSimulation::kEtcd}) simulation.Isolate(name);
+  simulation.Run(seconds(2));
+  EXPECT_THAT(simulation.ListServingNodes(), SizeIs(kNodeCount));
+  EXPECT_OK(simulation.violation());
+}
+
 }  // namespace
 }  // namespace flashvec

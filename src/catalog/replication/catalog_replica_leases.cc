@@ -20,6 +20,9 @@ constexpr Duration kMinPunctualLease = kLeaseDuration - 3 * kDelegateSyncInterva
 constexpr Duration kDelegateRetryInterval = kDelegateSyncInterval / 4;
 // A node with less asks every peer.
 constexpr Duration kMinDelegatedLease = kMinPunctualLease - kSyncInterval;
+// With many peers, it makes one call in this time. Otherwise an overloaded cluster that has lost
+// its leases would overload itself further.
+constexpr Duration kUrgentCallInterval = std::chrono::milliseconds(20);
 // A node keeps its connections open with at most one call in this time.
 constexpr Duration kIdleCallInterval = std::chrono::seconds(2);
 constexpr Duration kMinIdleSyncInterval = std::chrono::seconds(15);
@@ -153,18 +156,29 @@ SyncSchedule CatalogReplica::PlanSyncs(LeaseTime now) const {
     return schedule;
   }
   const LeaseTime expiry = ComputeLeaseExpiry();
-  if (expiry < now + kMinDelegatedLease) return {};
+  const bool needs_lease = expiry < now + kMinDelegatedLease;
+  const Duration round_duration = std::ssize(peers_) * kUrgentCallInterval;
+  if (needs_lease && round_duration < kSyncInterval / 4) return {};
   const auto& members = records_.cluster->members();
   SyncSchedule schedule = {std::max(kMinIdleSyncInterval, members.size() * kIdleCallInterval)};
-  if (HasRecentLeaderGrant(now)) return schedule;
+  if (!needs_lease && HasRecentLeaderGrant(now)) return schedule;
+  // A node that waits to become a member needs only the records, which the delegates have.
+  if (needs_lease && (!is_established() || MayHoldLease())) {
+    schedule.default_interval = std::min(round_duration, kLeaseDuration / 2);
+  }
   // Its peers learn its address only from its messages.
-  if (IsUnregisteredVoter()) schedule.default_interval = kSyncInterval;
+  if (IsUnregisteredVoter()) {
+    schedule.default_interval = std::min(schedule.default_interval, kSyncInterval);
+  }
   int delegate_count = 0;
   for (const std::string& id : members) {
-    schedule.intervals[id] =
-        expiry < now + kMinPunctualLease ? kDelegateRetryInterval : kDelegateSyncInterval;
-    const bool is_answering = now - kDelegateTimeout < GetPeerReport(id).unanswered_time;
-    if (is_answering && ++delegate_count == kDelegateCount) break;
+    if (GetPeerReport(id).unanswered_time <= now - kDelegateTimeout) {
+      schedule.intervals[id] = std::min(schedule.default_interval, kSyncInterval);
+      continue;
+    }
+    const bool is_late = expiry > now && expiry < now + kMinPunctualLease;
+    schedule.intervals[id] = is_late ? kDelegateRetryInterval : kDelegateSyncInterval;
+    if (++delegate_count == kDelegateCount) break;
   }
   for (const auto& [id, peer] : peers_) {
     if (peer.has_newer_records) schedule.intervals[id] = Duration::zero();
