@@ -12,6 +12,7 @@
 #include <absl/strings/str_join.h>
 
 #include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/attribute_tuple.h"
 #include "index/attributes/attribute_values.h"
 #include "index/attributes/key_conversion.h"
 #include "index/metric.h"
@@ -181,13 +182,25 @@ absl::Status CheckFieldsOfKind(pb::WriteKind kind, const v1::WriteRequest& reque
   return absl::OkStatus();
 }
 
-// It omits the timeout, which differs between the attempts of a call.
-uint64_t HashContents(const pb::WriteRecord& record, v1::WriteRequest& request_without_vectors) {
-  request_without_vectors.clear_timeout_us();
-  const std::string_view vector_bytes(reinterpret_cast<const char*>(record.vectors().data()),
-                                      record.vectors_size() * sizeof(float));
-  return HashBytes(vector_bytes,
-                   HashBytes(request_without_vectors.SerializeAsString(), record.kind()));
+template <typename T>
+uint64_t HashValues(const google::protobuf::RepeatedField<T>& values, uint64_t seed) {
+  return HashBytes({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)}, seed);
+}
+
+// Covers the values that the call sets. It is independent of how a client encoded and ordered the
+// attributes, and of the attributes that only the served version names.
+uint64_t HashContents(const pb::WriteRecord& record, const v1::WriteRequest& request) {
+  std::vector<uint64_t> column_hashes;
+  for (const std::string& name : record.attribute_names()) column_hashes.push_back(HashBytes(name));
+  for (std::string_view tuples = record.attribute_tuples(); !tuples.empty();) {
+    for (uint64_t& hash : column_hashes) hash = HashBytes(ConsumeKey(tuples), hash);
+  }
+  uint64_t hash = HashBytes(request.model_tag(), record.kind());
+  for (const v1::AttributeValues& values : request.attributes()) {
+    const auto& names = record.attribute_names();
+    hash += column_hashes[std::ranges::find(names, values.name()) - names.begin()];
+  }
+  return HashValues(record.vectors(), HashValues(request.ids(), hash));
 }
 
 }  // namespace

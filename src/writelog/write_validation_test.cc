@@ -82,11 +82,20 @@ TEST_F(WriteValidationTest, AnUpsertOnlyUpdatesTheAttributesOfAnotherModel) {
   EXPECT_EQ(ProjectRecord(record, {"a", kL2, 3}).kind, pb::WRITE_KIND_NONE);
 }
 
-TEST_F(WriteValidationTest, TheContentHashCoversEverythingButTheTimeout) {
+TEST_F(WriteValidationTest, TheContentHashCoversTheValuesButNotTheirEncoding) {
   const auto get_hash = [&](const std::function<void(v1::WriteRequest&)>& edit) {
     return ConvertEdited(edit).value().content_hash();
   };
   EXPECT_EQ(get_hash({}), get_hash([](auto& call) { call.set_timeout_us(5); }));
+  EXPECT_EQ(get_hash({}),
+            get_hash([](auto& call) { call.mutable_attributes()->SwapElements(0, 1); }));
+  EXPECT_EQ(get_hash({}), get_hash([](auto& call) {
+              call.mutable_attributes(1)->mutable_is_null()->Resize(2, false);
+              call.mutable_attributes(0)->set_string_data("!mx");
+            }));
+  EXPECT_NE(get_hash({}),
+            get_hash([](auto& call) { call.mutable_attributes(1)->set_int_values(1, 7); }));
+  EXPECT_NE(get_hash({}), get_hash([](auto& call) { call.set_model_tag("b"); }));
   EXPECT_NE(get_hash({}), get_hash([](auto& call) { call.set_ids(1, 9); }));
   EXPECT_NE(get_hash({}), get_hash([](auto& call) { call.set_vectors(3, 2); }));
   EXPECT_NE(get_hash({}), get_hash([](auto& call) { call.mutable_attributes()->RemoveLast(); }));
