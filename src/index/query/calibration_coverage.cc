@@ -9,8 +9,6 @@
 namespace flashvec {
 namespace {
 
-// The margin of calibration covers this depth ratio.
-constexpr double kToleratedDepthRatio = 1.25;
 // Among more removed ids, the eligible results are probably copies of rows beyond a removed region.
 constexpr size_t kMaxScatteredIdsPerResult = 4;
 
@@ -71,8 +69,10 @@ double EstimateDepthRatio(const ScannedQuery& scanned) {
   // A written row takes the place of a hidden one.
   const size_t removed_count =
       answer.excluded_count - std::min(answer.excluded_count, answer.written_count);
-  const double depth = sample.excluded_count > kMaxScatteredIdsPerResult * sample.ids.size()
-                           ? static_cast<double>(query.k + removed_count)
+  // An incomplete answer has no further results to compare with.
+  const size_t max_ids_per_result = answer.ids.size() < query.k ? 1 : kMaxScatteredIdsPerResult;
+  const double depth = sample.excluded_count > max_ids_per_result * sample.ids.size()
+                           ? static_cast<double>(answer.ids.size() + removed_count)
                            : EstimateDepth({answer.ids.size(), removed_count},
                                            {sample.ids.size() - answer.ids.size(),
                                             sample.excluded_count - answer.excluded_count});

@@ -7,6 +7,9 @@
 
 namespace flashvec {
 
+// The margin of calibration covers this result of EstimateDepthRatio.
+inline constexpr double kToleratedDepthRatio = 1.25;
+
 // The MissRates that a query must keep within the promise itself. Ascending.
 enum class Checks { kNone, kLists, kListsAndCodes };
 

@@ -10,8 +10,6 @@
 namespace flashvec {
 namespace {
 
-constexpr double kToleratedDepthRatio = 1.25;
-
 TEST(CalibrationCoverageTest, AFewDeniedResultsDisplaceASmallKUnlessManyRowsAreDenied) {
   pb::RecallPromise promise;
   promise.set_target(0.9);

@@ -168,6 +168,7 @@ MissRates EstimateMissRates(const MissEstimateInputs& inputs) {
   for (size_t k = inputs.min_k; inputs.checks_codes && k <= inputs.k; k *= 2) {
     rates.misranked_codes = std::max(rates.misranked_codes, EstimateCodeMissRate(inputs.sample, k));
   }
+  rates.misranked_codes /= 1 + inputs.code_error_count / std::sqrt(GetWindowRadius(inputs.k));
   if (inputs.checks_codes) rates.misranked_codes += inputs.cap_miss_rate;
   return rates;
 }

@@ -39,6 +39,8 @@ struct MissEstimateInputs {
   double unread_list_ratio = 1;
   // Lowers the rate of unread lists by this many of its standard errors.
   double standard_error_count = 0;
+  // The same for the rate of misranked codes.
+  double code_error_count = 0;
   // False if calibration covers the misses of the codes, which then count as 0.
   bool checks_codes = true;
   bool uses_precise_lists = false;

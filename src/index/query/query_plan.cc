@@ -7,9 +7,11 @@
 
 #include <absl/log/check.h>
 
+#include "index/attributes/code_filter.h"
 #include "index/query/displacement.h"
 #include "index/query/list_tier.h"
 #include "index/query/request_merge.h"
+#include "index/recall_promise.h"
 
 namespace flashvec {
 namespace {
@@ -24,9 +26,14 @@ constexpr size_t kResultsPerToleratedRemoval = 50;
 constexpr double kMaxUnconfirmedProbeRatio = 1.5;
 // One removed id among this many results needs more lists, but neither checks nor a repeated scan.
 constexpr size_t kResultsPerAppendedRemoval = 4;
-// Results cost far less than another batch, so a repeated scan has room for this many times the
-// removed ids that the last one found.
-constexpr size_t kSpareResultFactor = 16;
+// Results cost far less than another batch. The first scan has room for this many removed ids of
+// any kind, and for this many excluded ones, which are often near the query.
+constexpr size_t kMinSpareResultCount = 128;
+constexpr size_t kMinSpareExcludedCount = 4096;
+// A further batch is planned for the allowed misses divided by the first. Its estimates must exceed
+// them by the second, in standard errors, to cause yet another batch.
+constexpr double kMissRateMargin = 4;
+constexpr double kInformedErrorCount = 3;
 
 constexpr double kMinListGrowth = 2;
 constexpr double kMaxListGrowth = 8;
@@ -93,10 +100,15 @@ void QueryPlan::AllowForRemovedRows() {
   // Twice the expected denied results, plus slack for takedowns of similar items.
   const size_t expected_count =
       k * query_.denied_count / std::max<size_t>(routing_.vector_count, 1);
-  const size_t denied_count = 2 * std::min(expected_count, k) + state_.tolerated_removed_count + 8;
-  state_.spare_result_count =
-      eligibility_->exclude_ids().size() + (query_.own_id ? 1 : 0) +
-      std::min(query_.denied_count + query_.writes.hidden_count, denied_count);
+  const size_t denied_count = 2 * std::min(expected_count, k) + kMinSpareResultCount;
+  // The plans of a request continue from a first batch for a small k.
+  size_t excluded_count =
+      query_.candidate_count > 0 ? kMinSpareResultCount : std::max(2 * k, kMinSpareExcludedCount);
+  if (query_.fixed_probe_k) excluded_count = SIZE_MAX;
+  state_.spare_result_count = std::min(2 * eligibility_->exclude_ids().size(), excluded_count) +
+                              (query_.own_id ? 1 : 0) +
+                              std::min(query_.denied_count + query_.writes.hidden_count,
+                                       denied_count + state_.tolerated_removed_count);
   if (query_.writes.hidden_count > 0) AllowForHiddenRows();
 }
 
@@ -136,22 +148,35 @@ void QueryPlan::ContinuePlan() {
   }
   if (!state_.has_fixed_lists && !planner_.lists().empty()) {
     state_.checks = std::max(state_.checks, FindChecksOfPlan(routing_, planner_, query_));
-    state_.measures_scans |= scans_.tasks().empty() && (state_.checks == Checks::kListsAndCodes ||
-                                                        MayHideDisplacement(planner_, query_));
+    // A filter that needs checks often proves to displace a small k.
+    const bool may_be_displaced = query_.filter != nullptr && state_.checks != Checks::kNone &&
+                                  query_.k < kTailRuleMinK && query_.candidate_count == 0;
+    state_.measures_scans |=
+        scans_.tasks().empty() && (state_.checks == Checks::kListsAndCodes || may_be_displaced ||
+                                   MayHideDisplacement(planner_, query_));
   }
-  const size_t probe_k = query_.fixed_probe_k.value_or(routing_.probe_model->GetProbeK(
-      state_.base_k, std::max(eligibility_->exclude_ids().size(), state_.planned_removed_count)));
+  const size_t probe_k = query_.fixed_probe_k.value_or(
+      routing_.probe_model->GetProbeK(state_.base_k, state_.planned_removed_count));
   state_.result_count = std::min(
       kMaxScanResultCount,
       std::max(std::max(GetScanSampleSize(), query_.candidate_count) + state_.spare_result_count,
                routing_.probe_model->GetMinResultCount(probe_k)));
-  StartScans(planner_.lists());
+  const std::span<const ScoredList> lists = planner_.lists();
+  const double share = std::exchange(query_.first_list_share, 1);
+  state_.has_raised_k = share < 1;
+  StartScans(
+      lists.first(static_cast<size_t>(std::ceil(share * static_cast<double>(lists.size())))));
 }
 
 size_t QueryPlan::GetScanSampleSize() const {
   const pb::RecallPromise& promise = *routing_.promise;
   if (state_.measures_scans) return GetSampleSize(promise, query_.k) + kFurtherResultCount;
-  if (query_.filter == nullptr && state_.checks == Checks::kNone) return query_.k;
+  if (query_.filter == nullptr && state_.checks == Checks::kNone) {
+    // The further results show whether removed ids are scattered.
+    const bool may_be_displaced =
+        eligibility_->GetMaxRemovedCount() > state_.tolerated_removed_count;
+    return query_.k + (may_be_displaced ? kFurtherResultCount : 0);
+  }
   return std::max(query_.k + kFurtherResultCount, GetMinSampleSize(promise));
 }
 
@@ -224,18 +249,32 @@ bool QueryPlan::ExtendWrittenRows(float max_distance) {
 void QueryPlan::ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate) {
   CHECK(step_ >= Step::kAwaitDepth && k >= query_.k && candidate_count > 0);
   const bool has_new_misses = std::exchange(state_.cap_miss_rate, cap_miss_rate) < cap_miss_rate;
-  if (k == query_.k && step_ == Step::kDone && !has_new_misses) return;
+  if (k == query_.k && step_ == Step::kDone && !has_new_misses && !state_.has_raised_k) return;
   if (cap_miss_rate > 0 && routing_.has_distance_errors) state_.checks = Checks::kListsAndCodes;
   query_.candidate_count = candidate_count;
   if (std::exchange(query_.k, k) < k) {
-    const size_t spare_result_count = state_.spare_result_count;
     AllowForRemovedRows();
-    state_.spare_result_count = std::max(state_.spare_result_count, spare_result_count);
     state_.has_raised_k = true;
     state_.miss_rates = {};
   }
   MergeScans(k, answer_);
   EvaluateAnswer();
+}
+
+void QueryPlan::AcceptCandidates() {
+  if (step_ == Step::kDone) return;
+  state_.has_raised_k = true;
+  MergeScans(query_.k, answer_);
+  FinishAnswer();
+}
+
+bool QueryPlan::IsInformed() const {
+  return state_.scan_step_count > 1 && !state_.has_raised_k && !planner_.doubles_lists();
+}
+
+double QueryPlan::GetMissingResultFactor() const {
+  return std::min(kMaxListGrowth,
+                  static_cast<double>(query_.k) / std::max<double>(answer_.ids.size(), 0.1));
 }
 
 void QueryPlan::EvaluateAnswer() {
@@ -284,11 +323,12 @@ void QueryPlan::RaiseUnprovenLimits() {
 bool QueryPlan::PlanNextBatch(ListDemand& demand) {
   const size_t k = query_.k;
   const bool is_short = answer_.ids.size() < k;
-  if (planner_.is_exhaustive() && answer_.unproven_shards.empty() &&
+  if (planner_.is_exhaustive() && answer_.unproven_shards.empty() && !state_.has_raised_k &&
       (is_short || scans_.tasks().empty())) {
     return false;
   }
-  const bool has_new_probe_k = PlanForRemovedIds(demand);
+  const bool has_new_probe_k = PlanForRemovedIds(demand) || state_.has_raised_k;
+  state_.spare_result_count = std::max(state_.spare_result_count, 2 * state_.planned_removed_count);
   const bool has_few_removed_ids = answer_.excluded_count <= k / kResultsPerAppendedRemoval;
   if (state_.checks == Checks::kNone && query_.filter == nullptr && has_few_removed_ids &&
       !is_short && answer_.unproven_shards.empty()) {
@@ -298,8 +338,14 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
   MergedResult sample;
   MergeScans(std::max(GetScanSampleSize(), GetSampleSize(*routing_.promise, k)), sample);
   const ScannedQuery scanned = {routing_, query_, planner_, scans_.tasks(), answer_, sample};
-  const double depth_ratio = EstimateDepthRatio(scanned);
-  state_.checks = std::max(state_.checks, FindChecksOfScans(scanned, depth_ratio));
+  const double depth_ratio = state_.depth_ratio =
+      EstimateDepthRatio(scanned) * (query_.filter == nullptr ? GetMissingResultFactor() : 1) /
+      (IsInformed() ? kToleratedDepthRatio : 1);
+  // Unread lists would count as lists without matches.
+  if (!state_.has_raised_k || query_.filter == nullptr ||
+      scans_.CountLists() >= planner_.lists().size() || depth_ratio > kToleratedDepthRatio) {
+    state_.checks = std::max(state_.checks, FindChecksOfScans(scanned, depth_ratio));
+  }
 
   const bool lacks_results =
       !answer_.unproven_shards.empty() ||
@@ -335,8 +381,7 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
       (!planner_.ranking().deferred_tasks().empty() ||
        (routing_.has_distance_errors && (lacks_measurements || answer_.excluded_count > k)));
   if (lacks_results || needs_one_scan) scans_.Clear();
-  const size_t spare_count =
-      (lacks_results || is_short ? kSpareResultFactor : 2) * sample.excluded_count;
+  const size_t spare_count = std::llround(2 * GetMissingResultFactor() * sample.excluded_count);
   state_.spare_result_count =
       std::max(state_.spare_result_count,
                std::min(spare_count, eligibility_->GetMaxRemovedCount()) + kFurtherResultCount);
@@ -344,11 +389,17 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
 }
 
 // Plans the lists that calibration has measured for a request that excludes the removed ids. A
-// query that checks everything relies on its estimate instead.
+// query that checks enough relies on its estimate instead.
 bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
   const size_t expected_count = answer_.written_count + state_.base_k - query_.k;
-  const size_t count = answer_.excluded_count - std::min(answer_.excluded_count, expected_count);
-  if (count > state_.planned_removed_count + state_.tolerated_removed_count) {
+  const size_t removed_count =
+      std::min<size_t>(eligibility_->GetMaxRemovedCount(),
+                       std::llround(GetMissingResultFactor() * answer_.excluded_count));
+  const size_t count = removed_count - std::min(removed_count, expected_count);
+  double max_count =
+      static_cast<double>(state_.planned_removed_count + state_.tolerated_removed_count);
+  if (IsInformed()) max_count = kToleratedDepthRatio * max_count + 2 * std::sqrt(count);
+  if (count > max_count || (state_.has_raised_k && count > state_.planned_removed_count)) {
     // The more of the results are removed, the more removed ids the unread lists probably hold.
     const size_t predicted_count = count +
                                    count * count / GetSampleSize(*routing_.promise, query_.k) +
@@ -359,7 +410,9 @@ bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
   } else if (!state_.has_raised_k) {
     return false;
   }
-  if (state_.checks == Checks::kListsAndCodes && answer_.ids.size() == query_.k &&
+  const Checks sufficient_checks =
+      count <= query_.k / kResultsPerAppendedRemoval ? Checks::kLists : Checks::kListsAndCodes;
+  if (state_.checks >= sufficient_checks && answer_.ids.size() == query_.k &&
       !state_.has_raised_k) {
     return false;
   }
@@ -390,6 +443,9 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
     // No sample covers all filters, so a clear shortfall overrules calibration.
     inputs.standard_error_count = 2;
     max_rate *= planner_.filtered_ranking().GetToleratedMissRatio(query_.k);
+  } else if (IsInformed()) {
+    inputs.standard_error_count = kInformedErrorCount;
+    if (CanUsePreciseLists()) inputs.code_error_count = kInformedErrorCount;
   } else if (state_.scan_step_count == 1 &&
              FindChecksOfPlan(routing_, planner_, query_) == Checks::kNone) {
     // FindChecksOfScans has many false positives, and calibration has chosen these lists.
@@ -408,7 +464,11 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   }
 
   state_.checks = std::max(state_.checks, Checks::kLists);
-  if (rates.misranked_codes > kMaxCodeMissShare * allowed_rate && CanUsePreciseLists()) {
+  // A small k has too few results to show that the codes suffice behind a displacement.
+  const bool is_displaced = query_.k < kTailRuleMinK && state_.depth_ratio > kToleratedDepthRatio &&
+                            rates.misranked_codes > kMinUnreadMissShare * allowed_rate;
+  if ((is_displaced || rates.misranked_codes > kMaxCodeMissShare * allowed_rate) &&
+      CanUsePreciseLists()) {
     SwitchToPreciseLists(demand);
     return true;
   }
@@ -421,9 +481,9 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   }
   // The margins make a further batch rare.
   inputs.standard_error_count = -1;
-  GrowLists(doubles_lists
-                ? kMinListGrowth
-                : EstimateListGrowth(EstimateMissRates(inputs).unread_lists, max_unread_rate / 3),
+  GrowLists(doubles_lists ? kMinListGrowth
+                          : EstimateListGrowth(EstimateMissRates(inputs).unread_lists,
+                                               max_unread_rate / kMissRateMargin),
             demand);
   return true;
 }
@@ -446,16 +506,22 @@ bool QueryPlan::NeedsPreciseLists(double depth_ratio) const {
 size_t QueryPlan::CountPreciseLists() const {
   const ProbeModel& model = *routing_.probe_model;
   if (!model.proto().has_tier_limits()) return 0;
+  size_t removed_count = state_.planned_removed_count;
+  if (query_.filter != nullptr) {
+    // The precise lists also hold the rows that the filter removes.
+    const double row_share = std::max(query_.filter->EstimateRowShare(), 1 / kMaxListGrowth);
+    removed_count += std::llround(kMinListGrowth * std::max(state_.depth_ratio, 1.0) *
+                                  state_.base_k / row_share);
+  }
   return planner_.ScalePreciseListCount(
-      query_.fixed_precise_count > 0
-          ? query_.fixed_precise_count
-          : model.CountPreciseLists(state_.base_k, state_.planned_removed_count));
+      query_.fixed_precise_count > 0 ? query_.fixed_precise_count
+                                     : model.CountPreciseLists(state_.base_k, removed_count));
 }
 
 void QueryPlan::SwitchToPreciseLists(ListDemand& demand) {
   size_t list_count = CountPreciseLists();
   if (list_count == 0 || query_.filter != nullptr || planner_.IsUnsampled()) {
-    GrowLists(kMinListGrowth, demand);
+    GrowLists(kMaxListGrowth, demand);
     const size_t row_count = kPreciseRowsPerResult * (query_.k + state_.planned_removed_count);
     list_count = std::max({list_count, demand.min_list_count,
                            row_count / routing_.precise_codec->list_capacity(),

@@ -92,6 +92,8 @@ class QueryPlan {
   // positive `cap_miss_rate` adds to the misses of the codes, which calibration then does not
   // cover.
   void ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate);
+  // Finishes without further lists or an estimate of the misses, until ResumeWithK is called.
+  void AcceptCandidates();
   float GetDistanceOffset() const;
 
   std::span<const float> vector() const { return query_.vector; }
@@ -130,9 +132,11 @@ class QueryPlan {
     // Whether the scans report all that EstimateMissRates needs.
     bool measures_scans = false;
     bool has_fixed_lists = false;
-    // Whether the lists were chosen for a smaller k.
+    // Whether the lists were chosen for a smaller k, or are not all read or checked.
     bool has_raised_k = false;
     double cap_miss_rate = 0;
+    // The result of EstimateDepthRatio for the last batch.
+    double depth_ratio = 0;
     // Set if they exceed the promise, and no further batch would change that.
     MissRates miss_rates;
     size_t scanned_list_count = 0;
@@ -156,6 +160,11 @@ class QueryPlan {
   void EvaluateAnswer();
   bool StartWrittenRowSearch();
   void RaiseUnprovenLimits();
+  // Whether the lists were chosen from the scans of an earlier batch, and with margins. Only a
+  // clear shortfall then causes another batch.
+  bool IsInformed() const;
+  // The ratio of k to the results so far, with which the removed ids before the k-th will grow.
+  double GetMissingResultFactor() const;
   // These return whether the query needs another batch, and if so raise `demand`.
   bool PlanNextBatch(ListDemand& demand);
   bool PlanForRemovedIds(ListDemand& demand);

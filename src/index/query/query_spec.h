@@ -59,6 +59,8 @@ struct QuerySpec {
   // If positive, `k` is only a first estimate. The scans yield this many eligible results, and the
   // plan stops at QueryPlan::Step::kAwaitDepth after each batch.
   size_t candidate_count = 0;
+  // With a `candidate_count`. The first batch has only this share of its lists.
+  double first_list_share = 1;
   // Whether the results have errors even if calibration covers the query.
   bool needs_errors = false;
   // Optional. That of another query with the same removed ids, which saves indexing them again.

@@ -6,6 +6,8 @@
 
 #include <absl/log/check.h>
 
+#include "index/query/depth_prediction.h"
+
 namespace flashvec {
 namespace {
 
@@ -15,17 +17,26 @@ constexpr double kDepthMargin = 1.2;
 // very uneven, so most vectors need no more.
 constexpr double kFirstShare = 0.5;
 // The margin of calibration covers depths of this multiple of the plans' k.
-constexpr double kToleratedDepthRatio = 1.02;
-// The first scans of a capped request yield this multiple of its k, and later scans this multiple
-// of their plan's k. A deeper answer reads their lists again.
-constexpr double kFirstCandidateRatio = 4;
+constexpr double kMaxCoveredDepthRatio = 1.02;
+// The first scans of a vector yield this multiple of an even share of k, and later scans this
+// multiple of their plan's k. A deeper answer reads their lists again.
+constexpr double kFirstCandidateRatio = 3;
+constexpr size_t kMinCandidateCount = 512;
 constexpr double kLaterCandidateRatio = 1.5;
-constexpr double kMaxDepthGrowth = 16;
-// Vectors whose plans miss the target may together lower the recall by this share of the allowed
-// miss rate, which the margin of calibration covers.
+// If each vector has at least this even share of k, the first batch only shows the depths, and has
+// this share of its lists. Most vectors then often prove to need no more.
+constexpr size_t kMinProbedShare = 100;
+constexpr double kProbedListShare = 0.5;
+// A vector with under this part of an even share can hardly change the recall of the answer. While
+// the depths are predictions, that must also hold for an answer this many times as deep.
+constexpr double kNegligibleShare = 0.15;
+constexpr double kNegligibleDepthMargin = 2;
+// Shares of the allowed miss rate. The margin of calibration covers the first, whether it comes
+// from a cap or from vectors whose plans miss the target. Unread lists cause about the second, so
+// further lists can make up for a cap that adds up to three quarters of it.
 constexpr double kToleratedMissShare = 0.05;
-// The same for RequestAnswer::cap_miss_rate, which overstates the misses of ordinary groups.
-constexpr double kToleratedCapMissShare = 0.15;
+constexpr double kUnreadMissShare = 0.4;
+constexpr double kMaxCapDepthFactor = 4;
 
 }  // namespace
 
@@ -33,7 +44,7 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
   request_ = std::move(request);
   recall_target_ = routing.promise->target();
   scan_step_count_ = 0;
-  exceeds_depth_limit_ = false;
+  exceeds_depth_limit_ = has_predicted_depths_ = false;
   eligibility_.Reset(request_.query);
   const size_t vector_count = request_.vector_count;
   while (plans_.size() < vector_count) plans_.push_back(std::make_unique<QueryPlan>());
@@ -42,8 +53,10 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
   query.shared_eligibility = &eligibility_;
   query.needs_errors = request_.max_per_group > 0;
   if (request_.k_per_vector > 0) {
-    query.k = request_.max_per_group > 0 ? request_.k_per_vector
-                                         : std::min(request_.k_per_vector, query.k);
+    if (request_.max_per_group == 0) {
+      request_.k_per_vector = std::min(request_.k_per_vector, query.k);
+    }
+    query.k = request_.k_per_vector;
   } else if (MergesResults()) {
     const double share = vector_count == 1 ? kDepthMargin : kFirstShare / vector_count;
     // A smaller k would read the same lists, or too few to estimate from.
@@ -51,6 +64,7 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
         std::max<size_t>(routing.promise->min_k(), GetMinSampleSize(*routing.promise));
     query.k = std::max<size_t>(std::llround(share * query.k), std::min(query.k, min_k));
   }
+  if (IsProbed()) query.first_list_share = kProbedListShare;
   if (MergesResults()) query.candidate_count = GetCandidateCount(query.k);
   const size_t dimension = request_.query.vector.size() / vector_count;
   for (size_t i = 0; i < vector_count; ++i) {
@@ -60,14 +74,18 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
   EnterNextStep();
 }
 
+bool RequestPlan::IsProbed() const {
+  return request_.vector_count > 1 && request_.k_per_vector == 0 &&
+         request_.query.k >= kMinProbedShare * request_.vector_count;
+}
+
 size_t RequestPlan::GetCandidateCount(size_t k) const {
   if (request_.k_per_vector > 0) return k;
-  const bool has_cap = request_.max_per_group > 0;
-  if (scan_step_count_ == 0) {
-    return std::llround((has_cap ? kFirstCandidateRatio : 1) * request_.query.k);
-  }
-  const size_t count = std::llround(kLaterCandidateRatio * k);
-  return has_cap ? count : std::min(count, request_.query.k);
+  const double share = static_cast<double>(request_.query.k) / request_.vector_count;
+  const size_t count = std::max<size_t>(
+      kMinCandidateCount, std::llround(scan_step_count_ == 0 ? kFirstCandidateRatio * share
+                                                             : kLaterCandidateRatio * k));
+  return request_.max_per_group > 0 ? count : std::min(count, request_.query.k);
 }
 
 void RequestPlan::Advance() {
@@ -102,7 +120,7 @@ void RequestPlan::MergeResults() {
   for (const QueryPlan& plan : GetPlans()) {
     attributes_.AddResults(plan);
     vector_results_.push_back({&plan.candidates(), plan.GetDistanceOffset(),
-                               request_.k_per_vector > 0 ? plan.k() : SIZE_MAX});
+                               request_.k_per_vector > 0 ? request_.k_per_vector : SIZE_MAX});
   }
   if (!MergesResults()) return;
   const auto get_group_key = [this](uint64_t id) { return attributes_.GetKey(id, 0); };
@@ -112,8 +130,9 @@ void RequestPlan::MergeResults() {
 
 float RequestPlan::GetRadius(size_t vector_index) const {
   const VectorResults& vector = vector_results_[vector_index];
-  if (request_.k_per_vector == 0)
+  if (request_.k_per_vector == 0) {
     return static_cast<float>(answer_.radius - vector.distance_offset);
+  }
   const std::vector<float>& distances = vector.results->distances;
   return distances.size() < vector.max_depth ? HUGE_VALF : distances[vector.max_depth - 1];
 }
@@ -125,47 +144,79 @@ void RequestPlan::ResumePlans() {
   }
   if (lacks_written_rows) return;
 
-  const double cap_miss_rate = answer_.cap_miss_rate > kToleratedCapMissShare * (1 - recall_target_)
-                                   ? answer_.cap_miss_rate
-                                   : 0;
-  const bool is_covered = AreDepthsCovered();
+  // The misses in unread lists grow about in proportion to the depth of a vector over its k.
+  const double cap_miss_share = answer_.cap_miss_rate / (1 - recall_target_) - kToleratedMissShare;
+  const double unread_share = 1 - std::max(0.0, cap_miss_share) / kUnreadMissShare;
+  const bool needs_precision = unread_share * kMaxCapDepthFactor < 1;
+  const double depth_factor = needs_precision ? 1 : 1 / unread_share;
+  const bool is_covered = AreDepthsCovered(depth_factor);
+  const double negligible_depth =
+      kNegligibleShare * static_cast<double>(answer_.ids.size()) / request_.vector_count;
+  const bool predicts_depths =
+      !is_covered && request_.k_per_vector == 0 &&
+      (!std::exchange(has_predicted_depths_, true) || answer_.ids.size() < request_.query.k);
+  const std::vector<double> depths = predicts_depths ? PredictDepths(1) : std::vector<double>();
+  const std::vector<double> max_depths =
+      predicts_depths ? PredictDepths(kNegligibleDepthMargin) : depths;
   for (size_t i = 0; i < request_.vector_count; ++i) {
     QueryPlan& plan = *plans_[i];
-    const size_t depth = vector_results_[i].depth;
-    size_t k = plan.k();
-    if (request_.k_per_vector == 0) {
-      // A plan whose k exceeds its candidates scans again.
-      if (plan.MayOmitCandidates(GetRadius(i))) k = std::max(k, depth + 1);
-      if (!is_covered) k = std::max(k, std::min(PredictDepth(i), kMaxCappedDepth));
+    const size_t found_depth = vector_results_[i].depth;
+    exceeds_depth_limit_ |= found_depth >= kMaxCappedDepth;
+    const double depth = predicts_depths ? depths[i] : found_depth;
+    // A plan whose k exceeds its candidates scans again.
+    const bool may_omit_rows =
+        !predicts_depths && request_.k_per_vector == 0 && plan.MayOmitCandidates(GetRadius(i));
+    size_t k = may_omit_rows ? std::max(plan.k(), found_depth + 1) : plan.k();
+    if (!is_covered) {
+      const double limit = request_.max_per_group > 0 ? kMaxCappedDepth : request_.query.k;
+      // The depth of a minor vector is far less certain than that of a dominant one.
+      const double count =
+          kDepthMargin * depth_factor *
+          (predicts_depths ? std::max(depth, max_depths[i] / kNegligibleDepthMargin) : depth);
+      k = std::max<size_t>(k, std::llround(std::min(count + 2 * std::sqrt(count), limit)));
     }
-    exceeds_depth_limit_ |= depth >= kMaxCappedDepth;
-    plan.ResumeWithK(k, GetCandidateCount(k), depth > 0 ? cap_miss_rate : 0);
+    if (!may_omit_rows && std::isfinite(answer_.radius) &&
+        (predicts_depths ? max_depths[i] : vector_results_[i].answer_count) < negligible_depth) {
+      plan.AcceptCandidates();
+    } else {
+      plan.ResumeWithK(k, GetCandidateCount(k), needs_precision ? answer_.cap_miss_rate : 0);
+    }
+  }
+  // The found depths must confirm a prediction.
+  if (predicts_depths && answer_.ids.size() == request_.query.k &&
+      std::ranges::min(GetPlans() | std::views::transform(&QueryPlan::step)) == Step::kDone) {
+    ResumePlans();
   }
 }
 
-// The misses in unread lists grow about in proportion to the depth of a vector over its k.
-bool RequestPlan::AreDepthsCovered() const {
-  if (answer_.ids.size() < request_.query.k) return false;
+bool RequestPlan::AreDepthsCovered(double depth_factor) const {
+  if (request_.k_per_vector == 0 && answer_.ids.size() < request_.query.k) return false;
+  if (IsProbed() && !has_predicted_depths_) return false;
   double ratio_sum = 0;
   for (size_t i = 0; i < request_.vector_count; ++i) {
     const VectorResults& vector = vector_results_[i];
     ratio_sum += static_cast<double>(vector.answer_count * vector.depth) / plans_[i]->k();
   }
-  return ratio_sum <= kToleratedDepthRatio * static_cast<double>(request_.query.k);
+  const double max_ratio = scan_step_count_ < 2 ? kMaxCoveredDepthRatio : kDepthMargin;
+  return depth_factor * ratio_sum <= max_ratio * static_cast<double>(answer_.ids.size());
 }
 
-size_t RequestPlan::PredictDepth(size_t vector_index) const {
-  const auto k = static_cast<double>(request_.query.k);
-  const auto found_count = static_cast<double>(vector_results_[vector_index].depth);
-  const auto answer_size = static_cast<double>(answer_.ids.size());
-  const double growth = std::min(k / std::max(answer_size, 1.0), kMaxDepthGrowth);
-  // A vector that has found more rows than its k has also missed more, by the same proportion.
-  const double found_share =
-      1 - (1 - recall_target_) * (found_count / plans_[vector_index]->k() - 1);
-  const double depth = growth * std::min(found_count / std::max(found_share, 1 / kMaxDepthGrowth),
-                                         answer_size + answer_.capped_count);
-  const double limit = kDepthMargin * depth + 2 * std::sqrt(depth) + 1;
-  return std::llround(request_.max_per_group > 0 ? limit : std::min(limit, k));
+std::vector<double> RequestPlan::PredictDepths(double factor) const {
+  double total_depth = 0;
+  std::vector<DepthCurve> curves;
+  for (size_t i = 0; i < request_.vector_count; ++i) {
+    total_depth += static_cast<double>(vector_results_[i].depth);
+    curves.emplace_back(vector_results_[i], plans_[i]->k());
+  }
+  return SplitDepth(curves, factor * PredictTotalDepth(request_.query.k, answer_, total_depth));
+}
+
+const QueryPlan& RequestPlan::FindResultPlan(size_t result_index) const {
+  size_t i = 0;
+  while (i + 1 < request_.vector_count && result_index >= vector_results_[i].answer_count) {
+    result_index -= vector_results_[i++].answer_count;
+  }
+  return *plans_[i];
 }
 
 std::span<const uint64_t> RequestPlan::GetIds() const {

@@ -58,6 +58,8 @@ class RequestPlan {
   std::span<const uint64_t> GetIds() const;
   std::span<const float> GetDistances() const;
   const ResultAttributes& attributes() const { return attributes_; }
+  // For a uniformly random `result_index`, each plan is as likely as its share of the answer.
+  const QueryPlan& FindResultPlan(size_t result_index) const;
   // Whether the answer is incomplete, because it needs more than kMaxCappedDepth rows of a vector.
   bool exceeds_depth_limit() const { return exceeds_depth_limit_; }
   // See QueryPlan.
@@ -74,6 +76,8 @@ class RequestPlan {
     return std::span(plans_).first(request_.vector_count) |
            std::views::transform([](const auto& plan) -> QueryPlan& { return *plan; });
   }
+  // Whether the first batch only serves to predict the depths.
+  bool IsProbed() const;
   // The results that a vector's scans must yield while its plan has `k`.
   size_t GetCandidateCount(size_t k) const;
 
@@ -82,8 +86,9 @@ class RequestPlan {
   void MergeResults();
   // Lets the plans continue from kAwaitDepth.
   void ResumePlans();
-  bool AreDepthsCovered() const;
-  size_t PredictDepth(size_t vector_index) const;
+  bool AreDepthsCovered(double depth_factor) const;
+  // The depth of each vector in an exact answer that is `factor` times as deep as the request's.
+  std::vector<double> PredictDepths(double factor) const;
   // The scan distance up to which the rows of a vector can change the answer.
   float GetRadius(size_t vector_index) const;
 
@@ -100,6 +105,7 @@ class RequestPlan {
   std::vector<QueryPlan*> active_plans_;
   std::vector<ShardTask*> pending_tasks_;
   size_t scan_step_count_ = 0;
+  bool has_predicted_depths_ = false;
   bool exceeds_depth_limit_ = false;
 };
 

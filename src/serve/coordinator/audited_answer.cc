@@ -19,8 +19,8 @@ void RecordAuditedAnswer(const Query& query, const RequestPlan& plan,
   const pb::VersionManifest& manifest = query.pinned.data().manifest();
   const auto provide_answer = [&](TrafficSampler::Recorder::AnswerConsumer consume_answer,
                                   Random& random) {
-    const QueryPlan& vector_plan = plan.GetVectorPlan(
-        query.request.vector_count() > 1 ? random.NextBelow(query.request.vector_count()) : 0);
+    const QueryPlan& vector_plan = plan.FindResultPlan(
+        query.request.vector_count() > 1 ? random.NextBelow(plan.GetIds().size()) : 0);
     const bool is_near_denied_ids = IsNearDeniedIds(query, vector_plan);
     if (!plan.MergesResults() && vector_plan.k() == query.request.k()) {
       return consume_answer(query.request, query.response, is_near_denied_ids);
