@@ -2,12 +2,13 @@
 
 import asyncio
 import collections
+import json
 
 import numpy as np
 import pytest
 
 import flashvec
-from harness import generate_dataset, search_exactly
+from harness import generate_dataset, search_exactly, write_matrix
 from harness.filters import find_eligible_rows
 from harness.recall import assert_promise_holds
 from harness.written_index import WrittenIndex
@@ -143,7 +144,7 @@ def test_random_requests_keep_the_promise(cluster, index, dataset, kind):
 
 
 @pytest.mark.parametrize(("metric", "upsert_count"), [("l2", 3000), ("cosine", ROW_COUNT)])
-def test_random_requests_see_writes(cluster, dataset, metric, upsert_count):
+def test_random_requests_see_writes(cluster, dataset, tmp_path, metric, upsert_count):
     """The larger count exceeds the written rows that every node holds."""
     index = build_index(cluster, metric, dataset, metric)
     rng = np.random.default_rng(3)
@@ -156,6 +157,8 @@ def test_random_requests_see_writes(cluster, dataset, metric, upsert_count):
     index.update(updated_ids, {"creator": [None, "new", "0-0"] * 3000})
     for kind in KINDS:
         check_random_requests(cluster, index, dataset.queries, kind, request_count=25)
+    options = {"vectors_per_query": 3, "group_by": "creator", "max_per_group": 2}
+    check_commands(cluster, index, dataset, tmp_path, **options)
 
 
 @pytest.mark.parametrize("has_precise_lists", [True, False])
@@ -197,6 +200,57 @@ def test_a_cap_that_leaves_fewer_than_k_rows_returns_them_all(index, dataset):
             (result,) = index.search([query], 100, allow_below_target=True, **options)
             groups = [index.rows[row_id][group_by] for row_id in result.ids.tolist()]
             assert len(groups) == len(set(groups)) == group_count
+
+
+def check_commands(cluster, index, dataset, directory, **options):
+    """`search` returns the answers of the client, and `bench` their recall against the oracle."""
+    k, vector_count = 200, options.pop("vectors_per_query")
+    vectors = dataset.queries[: 10 * vector_count]
+    queries = vectors.reshape(10, vector_count, -1)
+    oracle = Oracle(index)
+    excluded_ids = oracle.search(queries[0], 50)[0]
+    np.save(directory / "seen.npy", excluded_ids)
+    results = index.search(queries, k, exclude_ids=excluded_ids, **options)
+    recalls = [
+        np.isin(oracle.search(query, k, exclude_ids=excluded_ids, **options)[0], result.ids).mean()
+        for query, result in zip(queries, results, strict=True)
+    ]
+
+    options |= {"vectors_per_query": vector_count, "exclude_ids": directory / "seen.npy", "k": k}
+    options |= {"queries": write_matrix(directory / "queries.fbin", vectors), "timeout_ms": 60_000}
+    output_path = directory / "results.jsonl"
+    cluster.run("search", index.name, output=output_path, min_revision=index.revision, **options)
+    rows = [json.loads(line) for line in output_path.read_text().splitlines()]
+    assert [row["ids"] for row in rows] == [result.ids.tolist() for result in results]
+    trace_path = directory / "trace.csv"
+    trace_path.write_text(
+        "offset_us,query_index,k\n" + "".join(f"{i * 50_000},{i},{k}\n" for i in range(10))
+    )
+    report = cluster.run_json("bench", index.name, trace=trace_path, **options)
+    assert report["recall_query_count"] == 10
+    assert report["recall_mean"] == pytest.approx(np.mean(recalls), abs=0.002)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"vectors_per_query": 1},
+        {"vectors_per_query": 5, "k_per_vector": 30},
+        {"vectors_per_query": 1, "group_by": "topic", "max_per_group": 3},
+        {"vectors_per_query": 12, "group_by": "creator", "max_per_group": 2},
+    ],
+)
+def test_commands_send_and_score_requests(cluster, index, dataset, tmp_path, options):
+    check_commands(cluster, index, dataset, tmp_path, **options)
+
+
+def test_commands_refuse_incomplete_requests(cluster, index, dataset):
+    options = {"queries": dataset.query_path, "k": 10}
+    for command, mode in [("search", {}), ("bench", {"rate": 1})]:
+        error = cluster.run_failing(command, index.name, vectors_per_query=7, **options, **mode)
+        assert "500 rows, which is not a multiple of --vectors-per-query 7" in error
+        error = cluster.run_failing(command, index.name, group_by="topic", **options, **mode)
+        assert "requires --max-per-group" in error
 
 
 def test_the_async_client_sends_the_same_request(cluster, index, dataset):

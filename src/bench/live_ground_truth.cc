@@ -4,6 +4,9 @@
 #include <utility>
 
 #include "bench/exact_neighbors.h"
+#include "build/stages/snapshot.h"
+#include "build/task/stored_rows.h"
+#include "index/query/request_plan.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
@@ -27,20 +30,46 @@ LiveGroundTruth::LiveGroundTruth(std::shared_ptr<ObjectStore> store,
 absl::StatusOr<std::unique_ptr<LiveGroundTruth>> LiveGroundTruth::Create(
     std::shared_ptr<ObjectStore> store, const pb::VersionManifest& manifest, bool has_log,
     MatrixView queries, size_t max_k, const v1::Filter& filter,
-    std::function<bool(uint64_t id)> is_denied) {
-  ASSIGN_OR_RETURN(CodeFilter code_filter,
-                   CodeFilter::Compile(manifest.codec().attributes(), filter));
-  std::unique_ptr<LiveGroundTruth> truth(new LiveGroundTruth(
-      std::move(store), manifest,
-      LiveRowScorer(GetWriteSchema(manifest), std::move(code_filter), std::move(is_denied))));
+    std::function<bool(uint64_t id)> is_denied, const RequestShape& shape) {
+  const AttributeColumns& columns = manifest.codec().attributes();
+  if (shape.max_per_group > 0 &&
+      std::ranges::count(columns, shape.group_by, &pb::AttributeColumn::name) == 0) {
+    return absl::InvalidArgumentError("the index has no attribute " + shape.group_by);
+  }
+  ASSIGN_OR_RETURN(CodeFilter code_filter, CodeFilter::Compile(columns, filter));
+  std::unique_ptr<LiveGroundTruth> truth(
+      new LiveGroundTruth(std::move(store), manifest,
+                          LiveRowScorer(GetWriteSchema(manifest), std::move(code_filter),
+                                        std::move(is_denied), shape)));
   if (has_log) RETURN_IF_ERROR(truth->ReadNewWrites());
-  const size_t depth = kBaseDepthPerResult * max_k;
+  // A cap can remove any number of rows.
+  const std::vector<KeptAnswer> answers(
+      queries.row_count() / shape.vector_count,
+      {.k = static_cast<uint32_t>(max_k), .revision = truth->revision_});
+  for (size_t depth = std::max<size_t>(max_k, shape.k_per_vector);;) {
+    depth *= kBaseDepthPerResult;
+    RETURN_IF_ERROR(truth->SearchBaseRows(queries, depth, shape));
+    if (shape.max_per_group == 0 || depth >= kMaxCappedDepth) return truth;
+    ASSIGN_OR_RETURN(const LiveRecalls result, truth->ScoreAnswers(answers));
+    if (result.recalls.size() == answers.size()) return truth;
+  }
+}
+
+absl::Status LiveGroundTruth::SearchBaseRows(MatrixView queries, size_t depth,
+                                             const RequestShape& shape) {
   ASSIGN_OR_RETURN(
       GroundTruth neighbors,
-      SearchEligibleRows(*truth->store_, manifest, queries, depth, GetAvailableCpuCount(),
-                         std::bind_front(&LiveRowScorer::IsBaseRowEligible, &truth->scorer_)));
-  truth->scorer_.SetBaseNeighbors(queries, std::move(neighbors), depth);
-  return truth;
+      SearchEligibleRows(*store_, manifest_, queries, depth, GetAvailableCpuCount(),
+                         std::bind_front(&LiveRowScorer::IsBaseRowEligible, &scorer_)));
+  scorer_.SetBaseNeighbors(queries, std::move(neighbors), depth);
+  if (shape.max_per_group == 0) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(*store_, manifest_));
+  return ReadSnapshot(snapshot, manifest_.metric(), *store_, [this](const InputBatch& batch) {
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      scorer_.AddBaseTuple(batch.ids[row], batch.attribute_tuples[row]);
+    }
+    return absl::OkStatus();
+  });
 }
 
 absl::Status LiveGroundTruth::ReadNewWrites() {

@@ -1,4 +1,5 @@
-// The ground truth of an index with writes, from its stored rows and its write log.
+// The ground truth of an index with writes, or of requests with a RequestShape, from its stored
+// rows and its write log.
 #pragma once
 
 #include <memory>
@@ -13,11 +14,11 @@ namespace flashvec {
 class LiveGroundTruth {
  public:
   // Reads the log if the index already has one, and searches the remaining rows of `manifest`
-  // exactly.
+  // exactly. Consecutive `queries` are the vectors of one request.
   static absl::StatusOr<std::unique_ptr<LiveGroundTruth>> Create(
       std::shared_ptr<ObjectStore> store, const pb::VersionManifest& manifest, bool has_log,
       MatrixView queries, size_t max_k, const v1::Filter& filter,
-      std::function<bool(uint64_t id)> is_denied);
+      std::function<bool(uint64_t id)> is_denied, const RequestShape& shape);
 
   // Call it periodically during a run, because a compaction trims the log.
   absl::Status ReadNewWrites();
@@ -28,6 +29,7 @@ class LiveGroundTruth {
   LiveGroundTruth(std::shared_ptr<ObjectStore> store, const pb::VersionManifest& manifest,
                   LiveRowScorer scorer);
 
+  absl::Status SearchBaseRows(MatrixView queries, size_t depth, const RequestShape& shape);
   absl::Status ReadWrites(uint64_t last_revision);
 
   const std::shared_ptr<ObjectStore> store_;

@@ -21,8 +21,14 @@ constexpr size_t kBlockRowCount = 1024;
 }  // namespace
 
 LiveRowScorer::LiveRowScorer(WriteSchema schema, CodeFilter filter,
-                             std::function<bool(uint64_t id)> is_denied)
-    : schema_(std::move(schema)), filter_(std::move(filter)), is_denied_(std::move(is_denied)) {}
+                             std::function<bool(uint64_t id)> is_denied, RequestShape shape)
+    : schema_(std::move(schema)),
+      filter_(std::move(filter)),
+      is_denied_(std::move(is_denied)),
+      shape_(std::move(shape)),
+      group_column_(
+          std::ranges::find(schema_.attributes, shape_.group_by, &WriteSchema::Attribute::name) -
+          schema_.attributes.begin()) {}
 
 void LiveRowScorer::ApplyWrite(const ProjectedWrite& write) {
   revision_ = write.revision;
@@ -31,7 +37,9 @@ void LiveRowScorer::ApplyWrite(const ProjectedWrite& write) {
   for (size_t row = 0; row < write.ids.size(); ++row) {
     const uint64_t id = write.ids[row];
     for (const uint32_t column : write.columns) {
-      if (!filter_.conditions().empty()) written_keys_[{id, column}] = ConsumeKey(tuples);
+      const std::string_view key = ConsumeKey(tuples);
+      if (!filter_.conditions().empty()) written_keys_[{id, column}] = key;
+      if (column == group_column_) group_keys_[id].emplace_back(revision_, key);
     }
     if (write.kind != pb::WRITE_KIND_UPDATE) {
       IdState& state = id_states_.try_emplace(id, IdState{revision_}).first->second;
@@ -96,18 +104,42 @@ void LiveRowScorer::SetBaseNeighbors(MatrixView queries, GroundTruth neighbors, 
   base_depth_ = depth;
   min_scored_revision_ = revision_;
   max_scored_revision_ = UINT64_MAX;
+  if (shape_.max_per_group == 0) return;
+  for (const std::vector<ExactNeighbor>& row : base_neighbors_) {
+    for (const ExactNeighbor& neighbor : row) group_keys_.try_emplace(neighbor.id);
+  }
+}
+
+void LiveRowScorer::AddBaseTuple(uint64_t id, std::string_view tuple) {
+  const auto keys = group_keys_.find(id);
+  if (keys == group_keys_.end() || !keys->second.empty()) return;
+  for (size_t column = 0; column < group_column_; ++column) ConsumeKey(tuple);
+  keys->second.emplace_back(0, ConsumeKey(tuple));
+}
+
+std::string_view LiveRowScorer::GetGroupKey(uint64_t id, uint64_t revision) const {
+  std::string_view result;
+  for (const auto& [first_revision, key] : group_keys_.at(id)) {
+    if (first_revision <= revision) result = key;
+  }
+  return result;
 }
 
 GroundTruth LiveRowScorer::SearchWrittenRows(std::span<const KeptAnswer> answers,
                                              size_t thread_count) const {
   std::vector<ExactSearch> searches;
-  searches.reserve(answers.size());
-  for (size_t query = 0; query < answers.size(); ++query) {
+  const size_t query_count = answers.size() * shape_.vector_count;
+  const auto get_answer = [&](size_t query) -> auto& {
+    return answers[query / shape_.vector_count];
+  };
+  searches.reserve(query_count);
+  for (size_t query = 0; query < query_count; ++query) {
     searches.emplace_back(schema_.metric, canonical_queries_.view().SliceRows(query, 1),
-                          std::max(answers[query].k, 1U), kMaxTieCount);
+                          shape_.MergesResults() ? base_depth_ : std::max(get_answer(query).k, 1U),
+                          kMaxTieCount);
   }
   const auto search_block = [&](const RowBlock& block, size_t query) {
-    const auto is_live = [revision = answers[query].revision](const WrittenRow& row) {
+    const auto is_live = [revision = get_answer(query).revision](const WrittenRow& row) {
       return row.is_eligible && row.begin_revision <= revision && revision < row.end_revision;
     };
     for (auto end = block.rows.begin(); end != block.rows.end();) {
@@ -121,8 +153,8 @@ GroundTruth LiveRowScorer::SearchWrittenRows(std::span<const KeptAnswer> answers
   };
   RunInParallel(thread_count, thread_count, [&](size_t first_query) {
     for (const RowBlock& block : blocks_) {
-      for (size_t query = first_query; query < answers.size(); query += thread_count) {
-        if (block.rows[0].begin_revision <= answers[query].revision) search_block(block, query);
+      for (size_t query = first_query; query < query_count; query += thread_count) {
+        if (block.rows[0].begin_revision <= get_answer(query).revision) search_block(block, query);
       }
     }
   });
@@ -137,32 +169,76 @@ LiveRecalls LiveRowScorer::ScoreAnswers(std::span<const KeptAnswer> answers, con
                                         size_t thread_count) const {
   GroundTruth written_neighbors = SearchWrittenRows(answers, thread_count);
   LiveRecalls result;
-  for (uint32_t query = 0; query < answers.size(); ++query) {
-    const KeptAnswer& answer = answers[query];
+  for (uint32_t index = 0; index < answers.size(); ++index) {
+    const KeptAnswer& answer = answers[index];
     if (answer.k == 0 || answer.revision < min_scored_revision_ ||
         answer.revision > max_scored_revision_) {
       continue;
     }
-    SubtractOriginDistance(codec, canonical_queries_.row(query), written_neighbors[query]);
-    ScoreAnswer(query, answer, std::move(written_neighbors[query]), result);
+    std::vector<VectorNeighbors> vectors;
+    for (size_t query = size_t{index} * shape_.vector_count; vectors.size() < shape_.vector_count;
+         ++query) {
+      SubtractOriginDistance(codec, canonical_queries_.row(query), written_neighbors[query]);
+      vectors.push_back(
+          AddBaseNeighbors(query, answer.revision, std::move(written_neighbors[query])));
+    }
+    if (shape_.MergesResults()) {
+      ScoreMergedAnswer(index, answer, codec, vectors, result);
+    } else {
+      ScoreAnswer(index, answer, vectors.front(), result);
+    }
   }
   return result;
 }
 
-void LiveRowScorer::ScoreAnswer(uint32_t query_index, const KeptAnswer& answer,
-                                std::vector<ExactNeighbor> neighbors, LiveRecalls& result) const {
-  const auto is_written = [&](const ExactNeighbor& neighbor) {
-    const auto state = id_states_.find(neighbor.id);
-    return state != id_states_.end() && state->second.first_revision <= answer.revision;
+bool LiveRowScorer::IsWritten(uint64_t id, uint64_t revision) const {
+  const auto state = id_states_.find(id);
+  return state != id_states_.end() && state->second.first_revision <= revision;
+}
+
+VectorNeighbors LiveRowScorer::AddBaseNeighbors(size_t query_index, uint64_t revision,
+                                                std::vector<ExactNeighbor> neighbors) const {
+  const auto get_known_distance = [this](const std::vector<ExactNeighbor>& nearest) {
+    return nearest.size() >= base_depth_ ? nearest.back().distance : HUGE_VAL;
   };
   const std::vector<ExactNeighbor>& base_neighbors = base_neighbors_[query_index];
-  std::ranges::remove_copy_if(base_neighbors, std::back_inserter(neighbors), is_written);
+  const double known_distance =
+      std::min(get_known_distance(neighbors), get_known_distance(base_neighbors));
+  std::ranges::remove_copy_if(
+      base_neighbors, std::back_inserter(neighbors),
+      [&](const ExactNeighbor& row) { return IsWritten(row.id, revision); });
   std::ranges::sort(neighbors);
-  const bool is_truncated = base_neighbors.size() >= base_depth_;
-  if (is_truncated &&
-      (neighbors.size() < answer.k || base_neighbors.back() < neighbors[answer.k - 1])) {
-    return;
+  return {std::move(neighbors), known_distance};
+}
+
+void LiveRowScorer::ScoreMergedAnswer(uint32_t request_index, const KeptAnswer& answer,
+                                      const pb::Codec& codec, std::span<VectorNeighbors> vectors,
+                                      LiveRecalls& result) const {
+  // Each vector's distances lack its own distance to the origin. Only their differences are added
+  // again, which keeps the ties narrow.
+  std::vector<ExactNeighbor> origins(vectors.size());
+  for (size_t i = 0; i < vectors.size(); ++i) {
+    SubtractOriginDistance(codec, canonical_queries_.row(request_index * vectors.size() + i),
+                           {&origins[i], 1});
   }
+  const double max_distance = std::ranges::max(origins).distance;
+  for (size_t i = 0; i < vectors.size(); ++i) {
+    const double offset = max_distance - origins[i].distance;
+    for (ExactNeighbor& neighbor : vectors[i].neighbors) neighbor.distance += offset;
+    vectors[i].known_distance += offset;
+  }
+  const auto get_group_key = [&](uint64_t id) { return GetGroupKey(id, answer.revision); };
+  if (const auto recall =
+          ComputeRequestRecall(shape_, answer.k, vectors, get_group_key, answer.ids)) {
+    result.recalls.push_back({request_index, answer.k, *recall});
+  }
+}
+
+void LiveRowScorer::ScoreAnswer(uint32_t query_index, const KeptAnswer& answer,
+                                const VectorNeighbors& vector, LiveRecalls& result) const {
+  const std::vector<ExactNeighbor>& neighbors = vector.neighbors;
+  const double radius = neighbors.size() < answer.k ? HUGE_VAL : neighbors[answer.k - 1].distance;
+  if (radius > vector.known_distance) return;
   result.recalls.push_back(
       {query_index, answer.k, RecallScorer(neighbors).ComputeRecall(answer.ids, answer.k)});
 
@@ -173,7 +249,7 @@ void LiveRowScorer::ScoreAnswer(uint32_t query_index, const KeptAnswer& answer,
   }
   const absl::flat_hash_set<uint64_t> answer_ids(answer.ids.begin(), answer.ids.end());
   for (const ExactNeighbor& neighbor : std::span(neighbors).first(required_count)) {
-    if (!is_written(neighbor)) continue;
+    if (!IsWritten(neighbor.id, answer.revision)) continue;
     ++result.written_neighbor_count;
     result.written_hit_count += answer_ids.contains(neighbor.id);
   }

@@ -1,4 +1,4 @@
-// Scores answers of an index with writes against the rows that were live at each one's revision.
+// Scores answers against the rows that were live at each one's revision.
 #pragma once
 
 #include <cstddef>
@@ -11,9 +11,11 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/status/statusor.h>
 
 #include "bench/load_summary.h"
+#include "bench/request_recall.h"
 #include "index/attributes/code_filter.h"
 #include "writelog/write_record.h"
 
@@ -21,7 +23,8 @@ namespace flashvec {
 
 struct LiveRecalls {
   std::vector<QueryRecall> recalls;
-  // Over all scored queries: the exact neighbors that are written rows, and those that were found.
+  // Over all scored queries of one vector and no cap: the exact neighbors that are written rows,
+  // and those that were found.
   uint64_t written_neighbor_count = 0;
   uint64_t written_hit_count = 0;
 };
@@ -30,7 +33,9 @@ struct LiveRecalls {
 // because a compaction may delete them during a run. Not thread-safe.
 class LiveRowScorer {
  public:
-  LiveRowScorer(WriteSchema schema, CodeFilter filter, std::function<bool(uint64_t id)> is_denied);
+  // `schema` has the `group_by` attribute of `shape`, if there is one.
+  LiveRowScorer(WriteSchema schema, CodeFilter filter, std::function<bool(uint64_t id)> is_denied,
+                RequestShape shape = {});
 
   // In the order of their revisions.
   void ApplyWrite(const ProjectedWrite& write);
@@ -39,10 +44,13 @@ class LiveRowScorer {
   bool IsBaseRowEligible(uint64_t id, std::string_view tuple) const;
   // `neighbors` are the `depth` nearest of those rows for each of `queries`, or all of them.
   void SetBaseNeighbors(MatrixView queries, GroundTruth neighbors, size_t depth);
+  // For a cap. Call it for every row of the base version, after SetBaseNeighbors.
+  void AddBaseTuple(uint64_t id, std::string_view tuple);
 
-  // `answers` has one element for each query. Omits an answer whose exact neighbors are unknown:
-  // one from before SetBaseNeighbors, one that needs more base rows than their depth, and under a
-  // filter, one after an update of a base row. `codec` is that of the base version.
+  // `answers` has one element for each request, whose vectors are consecutive queries. Omits an
+  // answer whose exact neighbors are unknown: one from before SetBaseNeighbors, one that needs more
+  // base rows than their depth, and under a filter, one after an update of a base row. `codec` is
+  // that of the base version.
   LiveRecalls ScoreAnswers(std::span<const KeptAnswer> answers, const pb::Codec& codec,
                            size_t thread_count) const;
 
@@ -70,18 +78,32 @@ class LiveRowScorer {
   void AppendRow(uint64_t id, std::span<const float> vector, IdState& state);
   bool IsEligible(uint64_t id, std::string_view base_tuple) const;
   GroundTruth SearchWrittenRows(std::span<const KeptAnswer> answers, size_t thread_count) const;
-  void ScoreAnswer(uint32_t query_index, const KeptAnswer& answer,
-                   std::vector<ExactNeighbor> neighbors, LiveRecalls& result) const;
+  bool IsWritten(uint64_t id, uint64_t revision) const;
+  std::string_view GetGroupKey(uint64_t id, uint64_t revision) const;
+  // Adds the base rows that are live at `revision` to the written `neighbors` of a query.
+  VectorNeighbors AddBaseNeighbors(size_t query_index, uint64_t revision,
+                                   std::vector<ExactNeighbor> neighbors) const;
+  void ScoreAnswer(uint32_t query_index, const KeptAnswer& answer, const VectorNeighbors& vector,
+                   LiveRecalls& result) const;
+  void ScoreMergedAnswer(uint32_t request_index, const KeptAnswer& answer, const pb::Codec& codec,
+                         std::span<VectorNeighbors> vectors, LiveRecalls& result) const;
 
   const WriteSchema schema_;
   const CodeFilter filter_;
   const std::function<bool(uint64_t id)> is_denied_;
+  const RequestShape shape_;
+  // The index of its `group_by` attribute, or the number of attributes.
+  const size_t group_column_;
 
   uint64_t revision_ = 0;
   std::vector<RowBlock> blocks_;
   absl::flat_hash_map<uint64_t, IdState> id_states_;
   // Only under a filter: the last written key of each id and attribute index.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::string> written_keys_;
+  // Only for a cap: the keys of the written ids and of `base_neighbors_`, each from its revision
+  // on.
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<std::pair<uint64_t, std::string>, 1>>
+      group_keys_;
 
   Matrix canonical_queries_;
   GroundTruth base_neighbors_;

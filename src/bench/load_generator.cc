@@ -38,16 +38,18 @@ class LoadRun {
   template <typename Callback>
   void Send(RequestOutcome& outcome, Callback on_finished) {
     thread_local std::vector<float> buffer;
-    const SearchQuery query{
+    SearchQuery query{
         .index = options_.index,
         .vector = workload_.GetVector(outcome.request, buffer),
         .k = outcome.request.k,
         .timeout = std::chrono::duration_cast<std::chrono::microseconds>(options_.timeout),
         .model_tag = options_.model_tag,
+        .exclude_ids = options_.exclude_ids,
         .version = options_.version,
         .skip_search = options_.skip_search,
         .filter = options_.filter,
         .return_attributes = options_.return_attributes};
+    options_.shape.SetFields(query);
     outcome.send_delay = GetTimeSinceScheduled(outcome.request);
     transport_.SearchAsync(query, [this, &outcome, on_finished](SearchResult result) {
       Record(std::move(result), outcome);

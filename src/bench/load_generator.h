@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/request_shape.h"
 #include "bench/search_transport.h"
 #include "bench/workload.h"
 #include "util/clock.h"
@@ -21,6 +22,9 @@ struct LoadOptions {
   bool skip_search = false;
   std::vector<FilterCondition> filter;
   std::vector<std::string> return_attributes;
+  // Each query of the workload holds all vectors of a request.
+  RequestShape shape;
+  std::span<const uint64_t> exclude_ids;
   Duration timeout = std::chrono::milliseconds(20);
   // Threads that send an open-loop schedule.
   size_t thread_count = 1;

@@ -8,6 +8,7 @@
 #include "bench/trace.h"
 #include "cli/command.h"
 #include "cli/commands/bench_session.h"
+#include "cli/commands/id_arguments.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -26,6 +27,7 @@ struct BenchArguments {
   bool saturate = false;
   std::filesystem::path trace_file;
 
+  std::string exclude_ids_file;
   size_t concurrency = 0;
   double trace_speed = 1;
 };
@@ -87,7 +89,10 @@ absl::StatusOr<CommandResult> RunBench(const GlobalOptions& global,
   BenchOptions options = arguments.options;
   options.workload.min_k = arguments.k_range.min;
   options.workload.max_k = arguments.k_range.max;
-  ASSIGN_OR_RETURN(const Matrix queries, ReadQueries(options.query));
+  ASSIGN_OR_RETURN(options.exclude_ids, ReadIdArguments({}, arguments.exclude_ids_file, ""));
+  ASSIGN_OR_RETURN(const Matrix vectors, ReadQueries(options.query));
+  ASSIGN_OR_RETURN(const MatrixView queries,
+                   ConcatenateRequestVectors(vectors, options.query.shape));
   if (queries.row_count() == 0) {
     return absl::InvalidArgumentError(options.query.queries_file + " has no rows");
   }
@@ -169,6 +174,8 @@ void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {
                     "The deadline of each query (default: --slo-tail-ms; 5000 in a closed loop)");
   command.add_option("--zipf", workload.zipf_exponent, "Skew of query popularity; 0 is uniform")
       ->check(MakeRangeValidator(0, 10));
+  command.add_option("--exclude-ids", arguments.exclude_ids_file,
+                     "Ids that every request excludes, as text, CSV, Parquet, .u64bin or .npy");
   command.add_option("--seed", workload.seed);
   command.add_flag("--control", arguments.options.is_control,
                    "Nodes send replies of the same size without searching, which measures the "
@@ -197,11 +204,13 @@ void AddMultiMachineOptions(CLI::App& command, BenchOptions& options) {
 }
 
 void AddScoringOptions(CLI::App& command, BenchOptions& options) {
-  command.add_option("--groundtruth", options.ground_truth_file,
-                     "Exact neighbors of the first queries (default: search the stored vectors)");
+  command
+      .add_option("--groundtruth", options.ground_truth_file,
+                  "Exact neighbors of the first queries (default: search the stored vectors)")
+      ->excludes("--exclude-ids", "--vectors-per-query", "--k-per-vector", "--group-by");
   command.add_option("--recall-queries", options.scored_query_count,
                      "Score only this many first queries; 0 disables scoring (default: all of "
-                     "--groundtruth, or 1000)");
+                     "--groundtruth, or those of 1000 vectors)");
 }
 
 void AddReportOptions(CLI::App& command, ReportOptions& options) {

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <utility>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 #include <absl/time/clock.h>
 
@@ -29,11 +30,13 @@ constexpr auto kLogPollInterval = std::chrono::seconds(1);
 constexpr auto kClosedLoopTimeout = std::chrono::seconds(5);
 
 absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries,
-                           const WorkloadOptions& workload) {
-  if (queries.dimension() != version.dimension()) {
+                           const BenchOptions& options) {
+  const WorkloadOptions& workload = options.workload;
+  const size_t dimension = queries.dimension() / options.query.shape.vector_count;
+  if (dimension != version.dimension()) {
     return absl::InvalidArgumentError(
-        absl::StrFormat("the queries have dimension %d, but the index has dimension %d",
-                        queries.dimension(), version.dimension()));
+        absl::StrFormat("the queries have dimension %d, but the index has dimension %d", dimension,
+                        version.dimension()));
   }
   if (workload.max_k > version.max_k()) {
     return absl::InvalidArgumentError(
@@ -69,7 +72,7 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
                    cluster.FindVersion({.index = options.query.index,
                                         .version = options.query.version,
                                         .model_tag = options.query.model_tag}));
-  RETURN_IF_ERROR(CheckWorkload(version.summary(), queries, options.workload));
+  RETURN_IF_ERROR(CheckWorkload(version.summary(), queries, options));
   ASSIGN_OR_RETURN(const auto addresses, cluster.ListNodeAddresses(FrontEnd::kGrpc));
   ASSIGN_OR_RETURN(auto collector, NodeStatsCollector::Create(addresses, cluster.security()));
 
@@ -77,8 +80,9 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
   session.version_ = version;
   RETURN_IF_ERROR(session.CountThreads());
   if (const BenchOptions& bench = session.options_; !bench.upserts.input.inputs.empty()) {
-    ASSIGN_OR_RETURN(session.write_load_, CreateWriteLoad(cluster, bench.upserts, bench.query,
-                                                          version.summary(), queries.row(0)));
+    ASSIGN_OR_RETURN(session.write_load_,
+                     CreateWriteLoad(cluster, bench.upserts, bench.query, version.summary(),
+                                     queries.row(0).first(version.summary().dimension())));
   }
   RETURN_IF_ERROR(session.LoadGroundTruth());
   ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
@@ -130,13 +134,18 @@ absl::Status BenchSession::SearchStoredRows(MatrixView queries) {
                                   queries.row_count(), stored.manifest.vector_count());
   const size_t max_k = options_.workload.max_k;
   const v1::Filter filter = CreateFilterMessage(options_.query.filter);
-  const auto is_denied = [denylist = denylist_](uint64_t id) { return denylist.Contains(id); };
+  const auto is_denied = [denylist = denylist_, exclude_ids = absl::flat_hash_set<uint64_t>(
+                                                    options_.exclude_ids.begin(),
+                                                    options_.exclude_ids.end())](uint64_t id) {
+    return denylist.Contains(id) || exclude_ids.contains(id);
+  };
+  const RequestShape& shape = options_.query.shape;
   // Only an index with writes has a log.
   const bool has_log = !absl::IsDataLoss(ReadLogRange(*stored.store, selector.index).status());
-  if (write_load_ || has_log) {
+  if (write_load_ || has_log || shape.MergesResults()) {
     ASSIGN_OR_RETURN(live_ground_truth_,
                      LiveGroundTruth::Create(stored.store, stored.manifest, has_log, queries, max_k,
-                                             filter, is_denied));
+                                             filter, is_denied, shape));
   } else {
     ASSIGN_OR_RETURN(ground_truth_,
                      ComputeExactNeighbors(*stored.store, stored.manifest, queries, max_k,
@@ -147,9 +156,10 @@ absl::Status BenchSession::SearchStoredRows(MatrixView queries) {
 
 absl::Status BenchSession::LoadGroundTruth() {
   const bool has_file = !options_.ground_truth_file.empty();
-  const size_t query_count =
-      std::min(queries_.row_count(),
-               options_.scored_query_count.value_or(has_file ? SIZE_MAX : kDefaultExactQueryCount));
+  const size_t vector_count = options_.query.shape.vector_count;
+  const size_t query_count = std::min(
+      queries_.row_count(), options_.scored_query_count.value_or(
+                                has_file ? SIZE_MAX : kDefaultExactQueryCount / vector_count));
   if (query_count == 0 || options_.is_control) return absl::OkStatus();
   const size_t max_k = options_.workload.max_k;
   RETURN_IF_ERROR(
@@ -158,7 +168,8 @@ absl::Status BenchSession::LoadGroundTruth() {
 
   if (!has_file) {
     scored_query_count_ = query_count;
-    return AddContext(SearchStoredRows(queries_.SliceRows(0, query_count)),
+    return AddContext(SearchStoredRows({queries_.data(), query_count * vector_count,
+                                        queries_.dimension() / vector_count}),
                       "cannot compute ground truth from the stored vectors (pass --groundtruth, or "
                       "--recall-queries 0)");
   }
@@ -250,7 +261,7 @@ absl::StatusOr<LiveRecalls> BenchSession::ScoreLiveRows(std::vector<KeptAnswer> 
   const size_t answer_count = answers.size() - std::ranges::count(answers, 0U, &KeptAnswer::k);
   if (result.recalls.size() == answer_count) return result;
   const std::string message =
-      absl::StrFormat("the writes of the run leave the exact neighbors of %d of %d answers unknown",
+      absl::StrFormat("writes or the cap leave the exact neighbors of %d of %d answers unknown",
                       answer_count - result.recalls.size(), answer_count);
   if (result.recalls.empty()) return absl::FailedPreconditionError(message);
   std::cerr << "Warning: " << message << '\n';
@@ -264,6 +275,8 @@ LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
           .skip_search = options_.is_control,
           .filter = options_.query.filter,
           .return_attributes = options_.query.return_attributes,
+          .shape = options_.query.shape,
+          .exclude_ids = options_.exclude_ids,
           .timeout = options_.timeout.value_or(default_timeout),
           .thread_count = options_.thread_count,
           .scored_query_count = scored_query_count_,

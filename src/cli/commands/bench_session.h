@@ -28,6 +28,8 @@ struct BenchOptions {
   WorkloadOptions workload;
   ReportOptions report;
   UpsertArguments upserts;
+  // Those of every request.
+  std::vector<uint64_t> exclude_ids;
   // Default: the tail latency of the service level, or 5 s in a closed loop.
   std::optional<Duration> timeout;
   // Sending threads, and as many client threads. 0 selects enough for the serving threads.
@@ -49,7 +51,7 @@ struct BenchOptions {
 class BenchSession {
  public:
   // Checks `queries` and the range of k against the served version, and obtains the ground truth.
-  // `cluster` and `queries` must outlive the result.
+  // `queries` is a result of ConcatenateRequestVectors. It and `cluster` must outlive the result.
   static absl::StatusOr<BenchSession> Create(const ClusterConnection& cluster, MatrixView queries,
                                              BenchOptions options);
 
@@ -87,7 +89,7 @@ class BenchSession {
   std::optional<WriteLoad> write_load_;
   size_t scored_query_count_ = 0;
   GroundTruth ground_truth_;
-  // Replaces `ground_truth_` for an index with writes.
+  // Replaces `ground_truth_` for an index with writes, several vectors or a cap.
   std::unique_ptr<LiveGroundTruth> live_ground_truth_;
   // The ids that the ground truth omits.
   Denylist denylist_;

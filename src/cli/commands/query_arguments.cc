@@ -2,11 +2,37 @@
 
 #include <utility>
 
+#include <absl/strings/str_format.h>
+
 #include "cli/commands/filter_argument.h"
 #include "dataset/vector_reader.h"
+#include "rpc/query_vectors.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+void AddShapeOptions(CLI::App& command, RequestShape& shape) {
+  command
+      .add_option("--vectors-per-query", shape.vector_count,
+                  "This many consecutive rows form one query; a result has its smallest distance")
+      ->check(MakeRangeValidator(1, kMaxQueryVectorCount));
+  command
+      .add_option("--k-per-vector", shape.k_per_vector,
+                  "Return only rows among this many nearest of one of the vectors")
+      ->check(CLI::PositiveNumber)
+      ->default_str("");
+  CLI::Option* group_by =
+      command.add_option("--group-by", shape.group_by, "The attribute that --max-per-group caps");
+  group_by->needs(command
+                      .add_option("--max-per-group", shape.max_per_group,
+                                  "The most results with one value of --group-by")
+                      ->check(CLI::PositiveNumber)
+                      ->default_str("")
+                      ->needs(group_by));
+}
+
+}  // namespace
 
 void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
   command.add_option("INDEX", arguments.index)->required();
@@ -34,6 +60,7 @@ void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->default_str("");
+  AddShapeOptions(command, arguments.shape);
   command
       .add_option("--version", arguments.version,
                   "A canary or standby version to query instead of the served one")
@@ -55,6 +82,17 @@ absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments) {
                                                    .ignores_ids = true},
                                                   arguments.max_query_count));
   return std::move(batch.vectors);
+}
+
+absl::StatusOr<MatrixView> ConcatenateRequestVectors(MatrixView queries,
+                                                     const RequestShape& shape) {
+  if (queries.row_count() % shape.vector_count != 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "--queries has %d rows, which is not a multiple of --vectors-per-query %d; see --limit",
+        queries.row_count(), shape.vector_count));
+  }
+  return MatrixView(queries.data(), queries.row_count() / shape.vector_count,
+                    queries.dimension() * shape.vector_count);
 }
 
 }  // namespace flashvec

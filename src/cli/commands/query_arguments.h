@@ -8,6 +8,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "bench/request_shape.h"
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
 #include "client/client.h"
@@ -21,6 +22,7 @@ struct QueryArguments {
   uint64_t version = 0;
   std::vector<FilterCondition> filter;
   std::vector<std::string> return_attributes;
+  RequestShape shape;
   std::string queries_file;
   std::string embedding_column;
   uint64_t max_query_count = std::numeric_limits<uint32_t>::max();
@@ -30,5 +32,8 @@ struct QueryArguments {
 void AddQueryOptions(CLI::App& command, QueryArguments& arguments);
 
 absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments);
+
+// Returns a view of `queries` in which one row holds all vectors of a request.
+absl::StatusOr<MatrixView> ConcatenateRequestVectors(MatrixView queries, const RequestShape& shape);
 
 }  // namespace flashvec

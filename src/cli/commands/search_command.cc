@@ -105,7 +105,9 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   if (query_ids.empty()) {
     ASSIGN_OR_RETURN(batch, ReadVectorFiles(query_files, options, arguments.query.max_query_count));
   }
-  const size_t query_count = query_ids.size() + batch.vectors.row_count();
+  ASSIGN_OR_RETURN(const MatrixView queries,
+                   ConcatenateRequestVectors(batch.vectors, arguments.query.shape));
+  const size_t query_count = query_ids.size() + queries.row_count();
   ASSIGN_OR_RETURN(const auto exclude_ids,
                    ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
@@ -125,6 +127,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
       .min_revision = arguments.min_revision,
       .allow_below_target = arguments.allows_below_target};
   query.return_attributes = arguments.query.return_attributes;
+  arguments.query.shape.SetFields(query);
   std::deque<std::future<TimedResult>> pending_results;
   size_t failed_count = 0;
   absl::Status first_error;
@@ -134,7 +137,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
            query_index + pending_results.size() < query_count) {
       const size_t next_index = query_index + pending_results.size();
       if (query_ids.empty()) {
-        query.vector = batch.vectors.row(next_index);
+        query.vector = queries.row(next_index);
       } else {
         query.query_id = query_ids[next_index];
       }
@@ -165,7 +168,8 @@ void AddSearchCommand(CommandLine& command_line) {
           "Instead of --queries: search with this row's vector, and omit the row; may be repeated")
       ->allow_extra_args(false)
       ->default_str("")
-      ->excludes(command.get_option("--queries")->required(false));
+      ->excludes(command.get_option("--queries")->required(false))
+      ->excludes("--vectors-per-query");
   command.add_option("-k", arguments.k, "Neighbors per query")->required()->default_str("");
   command.add_option("--output", arguments.output,
                      "A .jsonl or .parquet file (default: JSON Lines on stdout)");
