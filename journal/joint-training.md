@@ -5,7 +5,7 @@ rows were cold. An offline epoch with exhaustive search took the latter to 231 w
 the loss of [the training](training-reach.md). The goals were 3.0 MB per query on `tower` 10M, 0.70 on `rec` and 0.38 on the preset.
 
 A first design (b2ab7c9) was removed, because [eight tests failed](#why-it-was-removed) and no build of 10M rows had shown a gain.
-It has been restored and [extended with trained biases](#trained-biases). The goals are not met yet. To measure lists without codes:
+It has been restored and [extended with trained biases](#trained-biases). [training-at-scale.md](training-at-scale.md) has the later changes and figures. To measure lists without codes:
 
 ```
 ./run build list_training_benchmark
@@ -188,13 +188,3 @@ instead of 97%, but need a new exchange between stages, which was not built.
 | The logged queries themselves | 168 |
 
 Cold rows hold 0.8% of the results. What remains is overfitting to the log, and the routing above the lists.
-
-## Next steps, in order
-
-1. **Train the cells of groups and partitions.** With 400 groups over 1% of the queries never reach the target, so calibration scores more
-   groups than the budget of 1 MB allows.
-2. **Make the final choices in the last trials,** and spend the saved CPU on twice the results for each query.
-3. **More copies where the flash budget allows:** 12 gained 6% on `tower`.
-4. **Find neighbors through the previous pass's lists.** This was not tried. A query searches 256 partitions, which is all of them only up to 10M rows,
-   so a larger `tower` loses results.
-5. Not tried either: starting from the served version.

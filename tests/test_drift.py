@@ -351,7 +351,8 @@ def test_mild_drift_of_generated_queries_is_corrected(cluster, tmp_path):
     # The traffic narrows to the most queries whose mean recall is 0.02 below the target.
     order = np.argsort(recalls, kind="stable")
     means = np.cumsum(recalls[order]) / np.arange(1, len(order) + 1)
-    traffic = hard.queries[np.sort(order[means < TARGET - 0.02])]
+    # The correction gets only a sample of them, slightly more than the 300 that it needs.
+    traffic = hard.queries[np.sort(order[means < TARGET - 0.02])[:330]]
     assert len(traffic) > 300
     send_until_version_changes(client, traffic, 300, 1)
     wait_until(

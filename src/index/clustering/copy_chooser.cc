@@ -29,7 +29,7 @@ constexpr size_t kMaxNeighborCount = 512;
 constexpr double kCandidateCount = 128;
 constexpr double kQueryCount = 384;
 constexpr double kHighDemand = 2;
-constexpr double kMaxEffort = 8;
+constexpr double kMaxEffort = 4;
 // A row's candidates are the lists nearest to a point between the row and the mean of this many of
 // its queries. The mean alone is noisy, and favors the lists that all queries read.
 constexpr double kProbeQueryCount = 96;

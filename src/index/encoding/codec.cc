@@ -26,6 +26,10 @@ namespace {
 // A list of this many entries has about 25 primaries at 8 copies, which keeps the centroids within
 // the memory cap. Larger lists read more bytes for the same recall.
 constexpr size_t kMinDefaultCapacity = 200;
+// Residual lists take the next smaller size if it holds this many entries. That size is at least
+// kMinReducedListBytes, below which a drive's rate of reads limits it before its bandwidth.
+constexpr size_t kMinReducedCapacity = 175;
+constexpr size_t kMinReducedListBytes = size_t{8} << 10;
 // Long entries make do with fewer per list, since a large read occupies one drive for too long.
 constexpr size_t kMaxDefaultListBytes = size_t{128} << 10;
 constexpr size_t kMinCapacity = 16;
@@ -97,8 +101,12 @@ absl::Status ChooseListSize(size_t requested_bytes, pb::Codec& proto) {
     };
     const size_t min_bytes = get_list_bytes(kMinCapacity);
     // A few attributes do not make the lists larger, which would cost more bytes than their codes.
-    const size_t preferred_bytes = get_list_bytes(
+    size_t preferred_bytes = get_list_bytes(
         proto.attributes().empty() ? kMinDefaultCapacity : kMinDefaultCapacity * 4 / 5);
+    if (proto.encoding() == kResidualEncoding) {
+      preferred_bytes = std::min(
+          preferred_bytes, std::max(kMinReducedListBytes, get_list_bytes(kMinReducedCapacity)));
+    }
     requested_bytes = std::max(min_bytes, std::min(preferred_bytes, kMaxDefaultListBytes));
   }
   RETURN_IF_ERROR(CheckListBytes(requested_bytes));

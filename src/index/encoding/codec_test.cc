@@ -24,6 +24,13 @@ TEST(CodecTest, FitsTwoHundredEntriesOf128DimensionsIn12KiB) {
   EXPECT_EQ(codec.list_capacity(), 223);
 }
 
+TEST(CodecTest, PrefersSlightlyFewerEntriesToAnotherPage) {
+  ASSERT_OK_AND_ASSIGN(const Codec codec, TrainCodec(Matrix(1, 64), {.max_id = 10'000'000,
+                                                                     .bits_per_dimension = 4.5}));
+  EXPECT_EQ(codec.list_bytes(), 8192);
+  EXPECT_LT(codec.list_capacity(), 200);
+}
+
 TEST(CodecTest, HoldsFewerEntriesPerListIfTheyAreLong) {
   ASSERT_OK_AND_ASSIGN(const Codec codec, TrainCodec(Matrix(1, 4096), {.encoding = kRawEncoding}));
   EXPECT_EQ(codec.list_capacity(), 16);

@@ -1,0 +1,103 @@
+# Training the lists of a large index
+
+[Joint training](joint-training.md) had three faults. Each partition searched 256 partitions for all the training queries that it owns,
+which is the whole index only up to 10M rows. Groups and partitions had untrained cells. And `text` read 15% more than with release 0.4.0.
+At 40M rows of `tower` it also crashed, on a query that needed more lists than were ranked.
+
+Unless a table says otherwise, a figure is the mean number of lists that 2,000 unseen queries need for recall 0.90 at k = 2,000, with
+exact distances and all groups, from one run of a throwaway driver. It halves the rows, k and the list capacity, which adds noise to the prices:
+`rec` needed about 6% more lists than at full size. *Small* sets stand for 800,000 rows in 50 partitions, the others for 2M.
+
+## Where a query's results are
+
+10M rows of `tower` stood for larger indexes: the partitions were those of that size, and the results the best 200 or 20. Cells are the share of
+1,000 queries' results in the searched partitions and the longest rows: the mean, and the 2nd percentile.
+
+| Partitions searched | 100M | 1 billion | 1 billion, `--norm-sigma 0.25` |
+| --- | --- | --- | --- |
+| The owner's best 256 | 0.921, 0.37 | 0.855, 0.20 | 0.872, 0.50 |
+| The owner's best 1,024 | 0.977, 0.76 | 0.930, 0.40 | 0.936, 0.65 |
+| The owner's best 4,096 | 0.998, 0.99 | 0.966, 0.60 | 0.978, 0.85 |
+| The query's best 64 | 0.946, 0.71 | 0.881, 0.40 | 0.855, 0.60 |
+| **The query's best 256** | 0.993, 0.95 | 0.966, 0.75 | 0.947, 0.75 |
+
+Queries with one owner share an interest, and differ in their second one. Together they need over 5,000 of 25,000 partitions, so reading more
+samples cannot scale. Searching the previous pass's lists, which I had planned, would need the same partitions' lists, and was not built.
+
+So the queries travel instead. An owner searches 128 partitions for a bound, and also sends each query to the rest of its own best 256. In the `cluster`
+stage these report the scores of its sampled results and of some ranks of their lists. Three trials report the score of the best list that holds each result.
+The owner derives the ramps from scores alone. No stage was added, and owners no longer read lists or choices.
+
+| `tower`, 50 partitions | Lists |
+| --- | --- |
+| Owners read all lists; the partitions report | 143.4; 142.8 |
+| With half the routing step: the owner searches all partitions | 146.4 |
+| It searches 4 | 388.9 |
+| **It searches 4, and each query asks its best 24** | 146.8 |
+
+Measuring after every trial instead of three gained nothing (121.9 both, small `tower`).
+
+### Overloaded partitions
+
+With `--norm-sigma 0.25` at 100M rows, the partitions of the longest rows received nearly all 8 million queries. Their `cluster` tasks took up to 137 CPU seconds,
+against a mean of 23. A partition samples its queries for a trial, but must measure all of them. Above 20M rows the number of queries therefore follows the share of
+partitions that own them, as an estimate of the needed rows. Its effect on the lists was not measured. The limit of a row's effort fell from 8 to 4;
+3 costs 0.7% on small `tower` with those norms. The hottest task still grows with the queries. Dividing its measurements among tasks would end that.
+
+## Cells of groups and partitions
+
+The share of a query's needed lists that are outside its best groups, whose number grows with its need. Rows after the first were fitted offline to 30,000 logged queries.
+
+| `tower`, a typical query's groups | 48 | 96 | 192 |
+| --- | --- | --- | --- |
+| Untrained: weighted by the 8th power of the best product | 0.113 | 0.045 | 0.0152 |
+| The plain mean | 0.106 | 0.040 | 0.0121 |
+| **Lists weighted by how often they are the best, minus the mean gap** | 0.103 | 0.036 | 0.0088 |
+| The same with the group's entries as queries | 0.147 | 0.068 | 0.0257 |
+| Ridge regression of the best list's score | 0.098 | 0.033 | 0.0065 |
+| Gradient steps on all groups together | 0.103 | 0.037 | 0.0099 |
+| Each group's true best score | 0.011 | 0 | 0 |
+
+The regression is better, but costs the square of the dimension and needs queries without results in the partition. With the chosen cells and 128 groups, `rec` needs 113.9 lists instead of
+129.5, and 110.3 with all groups. The nodes above the partitions are still untrained.
+
+## The loss on `text`
+
+The routing steps diverged. I had blamed the group cells, then the biases.
+
+| Small sets | `text` | `tower` | `rec` |
+| --- | --- | --- | --- |
+| Steps of 0.6 | 83.1 | 119.2 | 90.3 |
+| - No trained biases | 75.8 | 121.5 | 90.7 |
+| - Biases relative to the list's group | 82.4 | 121.2 | 91.2 |
+| - Each reader weighted by its own marginal gain | 58.8 | 124.9 | 97.1 |
+| - By the square root of that | 78.2 | 119.6 | 89.0 |
+| - Each query's demand divided by that square root | 82.6 | 118.8 | |
+| **Steps of 0.3** | 56.5 | 121.9 | 88.4 |
+| Steps of 0.15 | | | 89.1 |
+| No steps and no trained biases | 58.0 | | |
+
+It is a drift, not an oscillation: successive steps of a list have a cosine of 0.3 to 0.45. Limiting a step to 0.3 deviations of the readers did not help (79.0 against 76.3 at 2M).
+A step assumes that all queries gain equally from their last list, but the medians of different owners span a factor of 18. Lists then compete for queries whose
+thresholds only follow. Weighting by each query's gain ends the divergence, but loses on the other sets, and correcting only the gains above or
+only those below the typical one does not end it (79.7 and 77.5). I did not find out why. So the step is smaller, and some data may still diverge.
+
+## Other options
+
+| Small sets | `tower` | `rec` |
+| --- | --- | --- |
+| One logged query for 50 rows (27 for `rec`) | 121.9 | 88.4 |
+| For 1,000; for 12,500; no log | 134.4; 150.2; 151.4 | |
+| Four times the logged and synthetic queries, with less noise, for twice the CPU | | 87.4 |
+| Logged queries at half the weight, and synthetic ones less like them | 123.7 | |
+| Stand-ins at 0.3 of their weight | | 91.0 |
+| 256 candidates, nearer to the queries | | 90.1 |
+| Ramps from 0.25 to 3 needs | | 86.7 |
+| 12 copies, in bytes | -3.8% | |
+| **Lists of two thirds of the entries,** in entries read | -9.4% | |
+| Lists of half the entries | | -6.8% |
+
+The short logs kept the index space of 4,000 queries. With stand-ins at 0.3, the logged queries of `rec` themselves need 66 lists, and synthetic queries recover almost none of that gap.
+
+Three replicas of 8 copies already take 1,030 of the 1,150 bytes of the flash budget, so 12 copies are not the default. A residual list now has 8 KiB instead of 12
+if that holds 175 entries. Lists of 4 KiB would be limited by a drive's rate of reads.
