@@ -25,6 +25,15 @@ the CPU time on real processes.
 Versions are sent as differences from one that the receiver has. An earlier step sent only a digest of equal versions, which
 left every message after a change with an entry for each index.
 
+On 30 real nodes that shared two cores of a busy machine, the loss of the controller raised a node from 2.5% to 5.1% of a core
+before, and failed 6 queries. It now raises the mean to 2.7% and each delegate to 6.0%, and fails none. One run each. A
+delegate spends over 90% of that outside flashvec's own code, in gRPC and the kernel. Calling it half as often would leave a lease
+only 1.5 s after the failure of the other one, so that was not built.
+
+**Nodes without a lease** still polled every peer four times a second. When 100 nodes started on two cores, etcd stopped answering,
+and after four minutes only 8 had ever held a lease. A node now makes at most about 50 such calls a second, and one that waits to become a
+member calls only the delegates. That start was not repeated.
+
 ## Checks
 
 - All seeded fault mixes pass with their former seeds, and still find the fourteen earlier planted bugs. A new mix has nodes that
