@@ -430,6 +430,7 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
   std::vector<uint32_t> positions = MakeIndexRange(rows.rows_size());
   std::erase_if(positions, [&](uint32_t position) { return !is_counted(rows.rows(position)); });
   std::vector<uint32_t> chosen_rows;
+  chosen_rows.reserve(positions.size());
   for (const uint32_t position : positions) chosen_rows.push_back(rows.rows(position));
   const Matrix vectors = DecodeRows(rows.vectors(), positions);
   const bool trains_routing = trial_index >= 1 && trial_index + 1 < trial_count;

@@ -102,8 +102,9 @@ ByPartition<pb::QuerySubset> DivideQueries(const pb::TrainingQueries& queries,
 void ReceivedQueries::Add(pb::QuerySubset subset) {
   pb::TrainingQueries& queries = *subset.mutable_queries();
   SampleQueries(stride_, queries);
-  if (sample_ != nullptr)
+  if (sample_ != nullptr) {
     queries = SelectQueries(queries, sample_->ListQueriesWithResults(queries));
+  }
   if (queries.weights().empty()) return;
   byte_count_ += EstimateTrialMemory(queries);
   subset.clear_indices();
