@@ -22,7 +22,7 @@ from benchmarks.run_benchmark import INDEX, find_split, parse_dataset_arguments,
 
 K = 2000
 CALL_ROW_COUNT = 5000
-PRICE_LIMITS = (VALUE_COUNT // 10, VALUE_COUNT // 100, 1)
+PRICE_LIMITS = (1, VALUE_COUNT // 100, VALUE_COUNT // 10)
 
 
 class UpdateCheck:
@@ -100,6 +100,7 @@ def main() -> None:
         check.report_filters("Updates of 5% of the rows")
         check.report_concurrent_queries(PRICE_LIMITS[1])
         check.report_filters("Afterwards")
+        check.report_concurrent_queries(PRICE_LIMITS[2])
 
 
 if __name__ == "__main__":

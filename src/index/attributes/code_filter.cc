@@ -296,6 +296,8 @@ void CodeFilter::PlanForUpdates(const AttributeColumns& columns,
 // a fraction of that of the access path so far.
 void CodeFilter::ChooseLookups(const AttributeColumns& columns,
                                std::span<const uint64_t> matching_counts, LookupOptions options) {
+  // A filter for this share reads about as much without value lists as any other does with them.
+  constexpr double kBreakEvenShare = 0.5;
   std::vector<std::pair<double, std::vector<uint32_t>>> operands;
   operands.reserve(root_.condition_indices.size() + root_.children.size());
   for (const uint32_t index : root_.condition_indices) {
@@ -314,11 +316,12 @@ void CodeFilter::ChooseLookups(const AttributeColumns& columns,
     uint64_t count = 0;
     for (const uint32_t index : indices) count += matching_counts[index];
     if (count == 0) continue;
-    const double scanned_share = std::min(value_group_share(), kMaxShareForValueLists);
+    const double scanned_share = std::min(value_group_share(), kBreakEvenShare);
     for (const uint32_t index : indices) conditions_[index].has_matching_updates = false;
     ChooseAccessPath(columns);
     const double new_share = IsUnsatisfiable() ? share : value_group_share();
-    const double saved_query_count = std::max(0.0, scanned_share / new_share - 1);
+    const double saved_query_count =
+        new_share < kMaxShareForValueLists ? std::max(0.0, scanned_share / new_share - 1) : 0;
     if (static_cast<double>(count) <= CountAffordableLookups(options, saved_query_count)) {
       options.max_row_count -= count;
       std::ranges::copy(indices, std::back_inserter(lookup_condition_indices_));
