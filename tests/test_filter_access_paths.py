@@ -100,6 +100,32 @@ def test_disjunction_reads_only_the_lists_of_its_operands(cluster, index, datase
     assert count_scanned_lists(cluster, index, dataset.queries, {"$or": operands}) <= sum(counts)
 
 
+def test_attributes_share_value_lists_if_flash_has_no_room(cluster, dataset, regions):
+    generator, names = np.random.default_rng(5), [f"a{i}" for i in range(11)]
+    attributes = {name: generator.integers(2000, size=ROW_COUNT).tolist() for name in names}
+    attributes |= generate_attributes(generator, regions[:ROW_COUNT])
+    attributes["a9"] = [None if i % 9 == 0 else i % 1000 * (i % 5 < 3) for i in range(ROW_COUNT)]
+    index = WrittenIndex(
+        cluster, "wide", dataset.base[:ROW_COUNT], attributes, "ip", queries=dataset.learn_path,
+        k_range=f"{K}:{K}", max_excluded_ids=20, partition_vectors=20_000, shards=2,
+        shard_overlap=1,
+    )  # fmt: skip
+    # The other lists have several entries for each row, and a scan would read them all.
+    for name in names:
+        count = count_scanned_lists(cluster, index, dataset.queries, {name: 7})
+        assert count < ROW_COUNT / 400
+    for conditions in ({"a9": 0}, {"a9": {"$lt": 9}}, {"a9": {"$gt": 900}}, {"a10": {"$lt": 99}}):
+        index.check_answers(dataset.queries, K, filter=conditions)
+        index.check_answers(dataset.queries, K, filter={"$or": [conditions, {"a8": 5}]})
+    check_selective_filters(index, dataset.queries, seed=6)
+
+    index.update(range(500), generate_attributes(generator, regions[:500]))
+    index.delete(range(0, ROW_COUNT, 40))
+    cluster.run("rebuild", "wide")
+    index.revision = index.client.get_revision("wide")
+    check_selective_filters(index, dataset.queries, seed=7)
+
+
 def test_updates_add_no_lists_to_a_selective_filter(cluster, index, dataset):
     filters = [{"price": {"$lt": 10}}, {"tags": 3}, {"$or": [{"shop": "s1"}, {"tags": 3}]}]
     counts = [count_scanned_lists(cluster, index, dataset.queries, each) for each in filters]

@@ -7,6 +7,7 @@
 #include "build/compaction/query_demand.h"
 #include "build/compaction/stand_in_queries.h"
 #include "build/task/shuffle.h"
+#include "index/attributes/value_groups.h"
 #include "index/clustering/partition_tree.h"
 #include "index/encoding/index_space.h"
 #include "storage/objects/version_files.h"
@@ -26,9 +27,8 @@ double CountCopiesPerRow(const pb::VersionManifest& base) {
   for (const auto& partition : base.partitions()) {
     entry_count += static_cast<double>(partition.entry_count());
   }
-  const auto other_count =
-      1 + (base.codec().has_precise_list_encoding() ? 1 : 0) +
-      std::ranges::count_if(base.codec().attributes(), &pb::AttributeColumn::lists_per_band);
+  const auto other_count = 1 + (base.codec().has_precise_list_encoding() ? 1 : 0) +
+                           CountValueGroups(base.codec().attributes());
   return std::max(0.0, entry_count / static_cast<double>(base.vector_count()) -
                            static_cast<double>(other_count));
 }

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <iterator>
+#include <ranges>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -11,6 +14,7 @@
 #include "build/stages/stage_products.h"
 #include "index/attributes/attribute_dictionary.h"
 #include "index/attributes/value_frequencies.h"
+#include "index/attributes/value_groups.h"
 #include "index/codec_selection/codec_selection.h"
 #include "util/portable_math.h"
 
@@ -51,6 +55,48 @@ std::vector<pb::AttributeColumn*> ListCandidateColumns(pb::Codec& codec) {
   return columns;
 }
 
+// The attributes of one group of value lists.
+using Group = std::vector<pb::AttributeColumn*>;
+
+void AssignGroups(std::span<const Group> groups) {
+  for (uint32_t i = 0; i < groups.size(); ++i) {
+    for (pb::AttributeColumn* column : groups[i]) {
+      const uint32_t band_size = IsNumericType(GetColumnType(*column)) ? kListsPerNumericBand : 1;
+      column->set_lists_per_band(groups[i].size() > 1 ? kFirstSharedGroup + i : band_size);
+    }
+  }
+}
+
+// The most attributes that may share a group to make room for `column`. A value then needs about
+// the square root of a partition's lists, or with three their power 2/3. That is worth it only if a
+// scan would read far more.
+size_t GetMaxGroupSize(const pb::AttributeColumn& column) {
+  constexpr double kMaxRareShare = 0.05;
+  const ValueFrequencies frequencies(column);
+  const size_t common_count = std::ranges::count_if(
+      frequencies.other_shares, [](const auto& entry) { return entry.second > kMaxRareShare; });
+  if (frequencies.frequent_shares.size() + common_count == column.max_code()) return 1;
+  return IsListColumn(column) ? 2 : 3;
+}
+
+// Merges two groups of scalar attributes that have enough rows to save room: the smallest, and
+// among those the last. Returns false if the result would exceed `max_size`.
+bool MergeGroups(size_t max_size, std::vector<Group>& groups) {
+  std::vector<Group*> candidates;
+  for (Group& group : std::views::reverse(groups)) {
+    const pb::AttributeColumn& column = *group.front();
+    if (IsListColumn(column) || ValueFrequencies(column).GetEntriesPerRow() <= 0.5) continue;
+    candidates.push_back(&group);
+  }
+  std::ranges::stable_sort(candidates, {}, &Group::size);
+  if (candidates.size() < 2 || candidates[0]->size() + candidates[1]->size() > max_size) {
+    return false;
+  }
+  std::ranges::copy(std::exchange(*candidates[0], {}), std::back_inserter(*candidates[1]));
+  std::erase(groups, Group());
+  return true;
+}
+
 }  // namespace
 
 absl::Status ChooseValueLists(const pb::BuildSpec& spec,
@@ -76,13 +122,26 @@ absl::Status ChooseValueLists(const pb::BuildSpec& spec,
   const double preferred_copies = GetClusteringOptions(spec, codec).copies;
   const double min_copies =
       spec.copies() > 0 ? spec.copies() : std::min(preferred_copies, kMinRemainingCopies);
-  for (pb::AttributeColumn* column : ListCandidateColumns(codec)) {
-    const uint32_t precise_capacity = get_precise_capacity();
-    column->set_lists_per_band(IsNumericType(GetColumnType(*column)) ? kListsPerNumericBand : 1);
+  uint32_t precise_capacity = 0;
+  const auto fits_budget = [&] {
     const double copies = affordable_copies - EstimateValueListCopies(codec);
-    if (copies < min_copies ||
-        (copies < preferred_copies && get_precise_capacity() != precise_capacity)) {
+    return copies >= min_copies &&
+           (copies >= preferred_copies || get_precise_capacity() == precise_capacity);
+  };
+  std::vector<Group> groups;
+  for (pb::AttributeColumn* column : ListCandidateColumns(codec)) {
+    precise_capacity = get_precise_capacity();
+    std::vector<Group> new_groups = groups;
+    new_groups.push_back({column});
+    const size_t max_size = GetMaxGroupSize(*column);
+    do {
+      AssignGroups(new_groups);
+    } while (!fits_budget() && MergeGroups(max_size, new_groups));
+    if (fits_budget()) {
+      groups = std::move(new_groups);
+    } else {
       column->clear_lists_per_band();
+      AssignGroups(groups);
     }
   }
   if (std::ranges::any_of(codec.attributes(), HasValueLists)) {

@@ -10,9 +10,9 @@
 namespace flashvec {
 
 // Gives value lists to the selective attribute of `spec`, and then to other attributes of `codec`
-// as far as the flash budget allows. They may replace some copies, but not the precise lists that
-// `choose_precise_lists` adds to a codec. Returns INVALID_ARGUMENT if the lists of the selective
-// attribute alone exceed the budget.
+// as far as the flash budget allows, if necessary in shared groups. They may replace some copies,
+// but not the precise lists that `choose_precise_lists` adds to a codec. Returns INVALID_ARGUMENT
+// if the lists of the selective attribute alone exceed the budget.
 absl::Status ChooseValueLists(const pb::BuildSpec& spec,
                               absl::FunctionRef<void(pb::Codec&)> choose_precise_lists,
                               pb::Codec& codec);

@@ -11,6 +11,7 @@
 #include "build/task/task_limits.h"
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/group_summary.h"
+#include "index/attributes/value_groups.h"
 #include "index/encoding/attribute_layout.h"
 #include "util/status_macros.h"
 
@@ -128,7 +129,7 @@ absl::Status AddAttributeSummaries(const Codec& codec, std::string_view lists,
     const bool is_precise =
         codec.GetPreciseListCodec() != nullptr && &bytes == &group_blocks.back();
     while (!is_precise && !value_column && column > 0) {
-      if (HasValueLists(columns[--column])) value_column = column;
+      if (StartsValueGroup(columns, --column)) value_column = column;
     }
     ASSIGN_OR_RETURN(GroupBlock block, GroupBlock::Parse(codec.dimension(), bytes));
     const std::string_view group_lists = lists.substr(block.first_list().index * codec.list_bytes(),

@@ -5,13 +5,14 @@
 #include <iterator>
 #include <map>
 #include <ranges>
+#include <string>
 #include <utility>
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/functional/function_ref.h>
 
 #include "index/attributes/group_summary.h"
 #include "index/attributes/value_frequencies.h"
+#include "index/attributes/value_groups.h"
 #include "index/kernels/cluster_refinement.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
@@ -107,18 +108,116 @@ void AppendGroup(const Codec& codec, uint32_t partition, MatrixView vectors,
   }
 }
 
+// The codes of one attribute for the rows of a partition.
+struct ColumnCodes {
+  ColumnCodes(const AttributeColumns& columns, int index, std::span<const uint64_t> attribute_codes)
+      : column(columns[index]),
+        frequencies(column),
+        all_codes(attribute_codes),
+        codes_per_row(CountCodesPerRow(columns)),
+        first_index(GetFirstCodeIndex(columns, index)) {}
+
+  std::span<const uint64_t> GetCodes(uint32_t row) const {
+    return GetScalarCodes(column, all_codes.subspan(row * codes_per_row + first_index));
+  }
+  bool IsListed(uint64_t code) const { return !frequencies.frequent_shares.contains(code); }
+
+  const pb::AttributeColumn& column;
+  ValueFrequencies frequencies;
+  std::span<const uint64_t> all_codes;
+  size_t codes_per_row;
+  size_t first_index;
+};
+
 // Returns the smallest and the largest code in `band` that one of `rows` has.
-std::array<uint64_t, 2> FindCodeBounds(
-    const Band& band, const Rows& rows,
-    absl::FunctionRef<std::span<const uint64_t>(uint32_t)> get_codes) {
+std::array<uint64_t, 2> FindCodeBounds(const Band& band, const Rows& rows,
+                                       const ColumnCodes& codes) {
   std::array<uint64_t, 2> bounds = {band.max_code, band.min_code};
   for (const uint32_t row : rows) {
-    for (const uint64_t code : get_codes(row)) {
+    for (const uint64_t code : codes.GetCodes(row)) {
       if (code < band.min_code || code > band.max_code) continue;
       bounds = {std::min(bounds[0], code), std::max(bounds[1], code)};
     }
   }
   return bounds;
+}
+
+// Fills `lists` with those of one attribute, and returns their packed code bounds.
+std::string DivideIntoBands(const ColumnCodes& codes, MatrixView vectors, const Rows& primaries,
+                            size_t capacity, std::vector<Rows>& lists) {
+  std::map<uint64_t, Rows> rows_by_code;
+  for (const uint32_t row : primaries) {
+    for (const uint64_t code : codes.GetCodes(row)) {
+      if (codes.IsListed(code)) rows_by_code[code].push_back(row);
+    }
+  }
+  std::vector<uint64_t> code_bounds;
+  for (Band& band : SplitIntoBands(rows_by_code, capacity, codes.column.lists_per_band())) {
+    AppendClusters(vectors, band.rows, capacity, lists);
+    for (const Rows& rows : std::span(lists).subspan(code_bounds.size() / 2)) {
+      std::ranges::copy(FindCodeBounds(band, rows, codes), std::back_inserter(code_bounds));
+    }
+  }
+  return PackCodeBounds(codes.column, code_bounds);
+}
+
+// Cuts `rows` into slices along the first of `columns`, and each of those along the others, with
+// about equally many slices for each column.
+void AppendGridCells(std::span<const ColumnCodes> columns, std::span<uint32_t> rows,
+                     size_t capacity, std::vector<Rows>& lists) {
+  const size_t list_count = (rows.size() + capacity - 1) / capacity;
+  if (list_count <= 1) {
+    lists.emplace_back(rows.begin(), rows.end());
+    return;
+  }
+  for (const ColumnCodes& codes : std::views::reverse(columns)) {
+    std::ranges::stable_sort(rows, std::ranges::lexicographical_compare,
+                             [&codes](uint32_t row) { return codes.GetCodes(row); });
+  }
+  const auto count_cells = [&columns](size_t slice_count) {
+    size_t count = 1;
+    for (size_t i = 0; i < columns.size(); ++i) count *= slice_count;
+    return count;
+  };
+  size_t slice_count = 2;
+  while (count_cells(slice_count) < list_count) ++slice_count;
+  const auto get_start = [&](size_t slice) {
+    return rows.size() * (list_count * slice / slice_count) / list_count;
+  };
+  for (size_t slice = 0; slice < slice_count; ++slice) {
+    AppendGridCells(columns.subspan(1), rows.first(get_start(slice + 1)).subspan(get_start(slice)),
+                    capacity, lists);
+  }
+}
+
+// The same for a shared group. Its lists are not divided by position.
+std::string DivideIntoGrid(std::span<const ColumnCodes> columns, Rows rows, size_t capacity,
+                           std::vector<Rows>& lists) {
+  std::erase_if(rows, [columns](uint32_t row) {
+    return std::ranges::none_of(columns, [row](const ColumnCodes& codes) {
+      return std::ranges::any_of(codes.GetCodes(row),
+                                 [&](uint64_t code) { return codes.IsListed(code); });
+    });
+  });
+  AppendGridCells(columns, rows, capacity, lists);
+  std::string packed_bounds;
+  for (const ColumnCodes& codes : columns) {
+    const Band all_codes = {.min_code = 1, .max_code = codes.column.max_code()};
+    std::vector<uint64_t> bounds;
+    for (const Rows& members : lists) {
+      std::ranges::copy(FindCodeBounds(all_codes, members, codes), std::back_inserter(bounds));
+    }
+    packed_bounds += PackCodeBounds(codes.column, bounds);
+  }
+  return packed_bounds;
+}
+
+Rows ListPrimaryRows(std::span<const EntryProposal> proposals) {
+  Rows rows;
+  for (const EntryProposal& entry : proposals) {
+    if (entry.is_primary) rows.push_back(entry.row);
+  }
+  return rows;
 }
 
 }  // namespace
@@ -129,31 +228,18 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
   const AttributeColumns& columns = codec.ToProto().attributes();
   const size_t capacity = codec.GetValueListCodec().list_capacity();
   for (int column = 0; column < columns.size(); ++column) {
-    if (!HasValueLists(columns[column]) || layout.list_members.empty()) continue;
-    const size_t codes_per_row = CountCodesPerRow(columns);
-    const size_t first_index = GetFirstCodeIndex(columns, column);
-    const auto get_codes = [&](uint32_t row) {
-      return GetScalarCodes(columns[column],
-                            attribute_codes.subspan(row * codes_per_row + first_index));
-    };
-    const ValueFrequencies frequencies(columns[column]);
-    std::map<uint64_t, Rows> rows_by_code;
-    for (const EntryProposal& entry : proposals) {
-      if (!entry.is_primary) continue;
-      for (const uint64_t code : get_codes(entry.row)) {
-        if (!frequencies.frequent_shares.contains(code)) rows_by_code[code].push_back(entry.row);
-      }
+    if (!StartsValueGroup(columns, column) || layout.list_members.empty()) continue;
+    std::vector<ColumnCodes> codes;
+    for (const int index : ListGroupColumns(columns, column)) {
+      codes.emplace_back(columns, index, attribute_codes);
     }
+    const Rows primaries = ListPrimaryRows(proposals);
     std::vector<Rows> lists;
-    std::vector<uint64_t> code_bounds;
-    for (Band& band : SplitIntoBands(rows_by_code, capacity, columns[column].lists_per_band())) {
-      AppendClusters(vectors, band.rows, capacity, lists);
-      for (const Rows& rows : std::span(lists).subspan(code_bounds.size() / 2)) {
-        std::ranges::copy(FindCodeBounds(band, rows, get_codes), std::back_inserter(code_bounds));
-      }
-    }
-    AppendGroup(codec, partition, vectors, lists, proposals, layout,
-                PackCodeBounds(columns[column], code_bounds));
+    const std::string code_bounds =
+        SharesValueLists(columns[column])
+            ? DivideIntoGrid(codes, primaries, capacity, lists)
+            : DivideIntoBands(codes.front(), vectors, primaries, capacity, lists);
+    AppendGroup(codec, partition, vectors, lists, proposals, layout, code_bounds);
   }
 }
 
@@ -161,10 +247,7 @@ void AppendPreciseLists(const Codec& codec, uint32_t partition, MatrixView vecto
                         std::vector<EntryProposal>& proposals, PartitionLayout& layout,
                         MatrixView previous_centroids) {
   if (codec.GetPreciseListCodec() == nullptr || layout.list_members.empty()) return;
-  Rows rows;
-  for (const EntryProposal& entry : proposals) {
-    if (entry.is_primary) rows.push_back(entry.row);
-  }
+  Rows rows = ListPrimaryRows(proposals);
   std::vector<Rows> lists;
   const size_t capacity = codec.GetPreciseListCodec()->list_capacity();
   // A precise tier is read often enough to be worth better clusters, which need free entries.

@@ -7,6 +7,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/value_groups.h"
 #include "index/encoding/list_format.h"
 #include "index/query/probe_model.h"
 #include "index/routing/group_block.h"
@@ -29,7 +30,7 @@ std::vector<uint32_t> FindPlaceholderLists(ObjectStore& store, const pb::Version
   std::vector<uint32_t> indices;
   if (blocks.empty()) return indices;
   if (manifest.codec().has_precise_list_encoding()) blocks.pop_back();
-  const auto group_count = std::ranges::count_if(manifest.codec().attributes(), HasValueLists);
+  const auto group_count = CountValueGroups(manifest.codec().attributes());
   for (const std::string& bytes : std::span(blocks).last(group_count)) {
     const GroupBlock group = GroupBlock::Parse(manifest.dimension(), bytes).value();
     if (group.list_count() == 1) indices.push_back(group.first_list().index);

@@ -7,6 +7,7 @@
 #include <absl/strings/str_format.h>
 
 #include "index/attributes/value_frequencies.h"
+#include "index/attributes/value_groups.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -206,8 +207,7 @@ void CodeFilter::ChooseAccessPath(const AttributeColumns& columns) {
   value_group_mask_ = 0;
   if (!value_cover_) return;
   for (const uint32_t index : value_cover_->condition_indices) {
-    const auto column = columns.begin() + conditions_[index].column_index;
-    value_group_mask_ |= 1U << std::count_if(columns.begin(), column, HasValueLists);
+    value_group_mask_ |= 1U << FindValueGroup(columns, conditions_[index].column_index);
   }
 }
 
@@ -244,7 +244,10 @@ std::optional<CodeFilter::ValueCover> CodeFilter::FindValueCover(const Attribute
   }
   if (condition.ranges.empty()) return ValueCover();
   if (!HasValueLists(column) || AcceptsFrequentValue(column, condition)) return std::nullopt;
-  return ValueCover{{condition_index}, condition.row_share};
+  // Even one value needs about this share of the lists of a shared group.
+  constexpr double kMinSharedGroupShare = 0.04;
+  const double added_share = SharesValueLists(column) ? kMinSharedGroupShare : 0;
+  return ValueCover{{condition_index}, condition.row_share + added_share};
 }
 
 bool CodeFilter::NeedsValueList(int column_index, uint64_t min_code, uint64_t max_code) const {

@@ -10,6 +10,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "index/attributes/attribute_tuple.h"
+#include "index/attributes/value_groups.h"
 #include "index/encoding/attribute_layout.h"
 #include "util/hash.h"
 
@@ -20,7 +21,7 @@ namespace {
 constexpr size_t kLevelBits = 4;
 constexpr uint32_t kMaxLevel = 15;
 constexpr size_t kSamplesPerList = 2;
-// The first byte of a summary is 0, or for value lists, the index of their column plus 1.
+// The first byte of a summary is 0, or for value lists, the index of their first column plus 1.
 constexpr size_t kSummaryHeaderBytes = 1;
 // The match rate of a group's samples includes this many matches at the rate of all groups.
 constexpr float kPriorMatchCount = 3;
@@ -89,7 +90,7 @@ struct ColumnSection {
 };
 
 struct SummaryLayout {
-  explicit SummaryLayout(const AttributeColumns& columns) {
+  explicit SummaryLayout(const AttributeColumns& columns) : columns(columns) {
     for (const pb::AttributeColumn& column : columns) {
       const ColumnSection& section = sections.emplace_back(columns, column, list_bytes);
       list_bytes = section.samples_offset + section.sample_layout.byte_count();
@@ -97,13 +98,21 @@ struct SummaryLayout {
   }
 
   size_t GetListOffset(size_t list) const { return kSummaryHeaderBytes + list * list_bytes; }
-  // Value lists are followed by the smallest and the largest code of each.
+  size_t GetCodeBoundBytes(size_t list_count, int column) const {
+    return GetPackedIdBytes(2 * list_count, sections[column].code_bits) + kPackedIdPadding;
+  }
+  // Value lists are followed, for each of their columns, by the smallest and the largest code of
+  // each list.
   size_t GetGroupBytes(size_t list_count, std::optional<int> value_column) const {
-    const size_t code_bits = value_column ? sections[*value_column].code_bits : 0;
-    return GetListOffset(list_count) + GetPackedIdBytes(2 * list_count, code_bits) +
-           kPackedIdPadding;
+    size_t byte_count = GetListOffset(list_count);
+    if (!value_column) return byte_count + kPackedIdPadding;
+    for (const int column : ListGroupColumns(columns, *value_column)) {
+      byte_count += GetCodeBoundBytes(list_count, column);
+    }
+    return byte_count;
   }
 
+  const AttributeColumns& columns;
   absl::InlinedVector<ColumnSection, kMaxAttributeColumnCount> sections;
   size_t list_bytes = 0;
 };
@@ -205,6 +214,12 @@ struct SampleCounts {
   float match_count = 0;
 };
 
+struct CodeBounds {
+  int column = 0;
+  size_t code_bits = 0;
+  const char* packed_codes = nullptr;
+};
+
 struct GroupSummary {
   GroupSummary(const GroupBlock& block, const SummaryLayout& layout, const CodeFilter& filter)
       : first_list(block.first_list().Pack()) {
@@ -215,9 +230,11 @@ struct GroupSummary {
     bytes = summary.data();
     if (!value_column || filter.value_group_mask() == 0) return;
     value_filter = &filter;
-    column_index = *value_column;
-    code_bounds = bytes + layout.GetListOffset(block.list_count());
-    code_bits = layout.sections[column_index].code_bits;
+    const char* packed_codes = bytes + layout.GetListOffset(block.list_count());
+    for (const int column : ListGroupColumns(layout.columns, *value_column)) {
+      code_bounds.push_back({column, layout.sections[column].code_bits, packed_codes});
+      packed_codes += layout.GetCodeBoundBytes(block.list_count(), column);
+    }
   }
 
   void PrefetchList(const SummaryLayout& layout, ListId id) const {
@@ -228,10 +245,12 @@ struct GroupSummary {
   }
 
   bool ExcludesValueList(size_t list) const {
-    return value_filter != nullptr &&
-           !value_filter->NeedsValueList(column_index,
-                                         ReadPackedId(code_bounds, code_bits, 2 * list),
-                                         ReadPackedId(code_bounds, code_bits, 2 * list + 1));
+    const auto needs_list = [&](const CodeBounds& bounds) {
+      const auto& [column, code_bits, packed_codes] = bounds;
+      return value_filter->NeedsValueList(column, ReadPackedId(packed_codes, code_bits, 2 * list),
+                                          ReadPackedId(packed_codes, code_bits, 2 * list + 1));
+    };
+    return value_filter != nullptr && std::ranges::none_of(code_bounds, needs_list);
   }
 
   uint64_t first_list;          // Packed.
@@ -239,9 +258,7 @@ struct GroupSummary {
   SampleCounts samples;
   // Only for value lists.
   const CodeFilter* value_filter = nullptr;
-  int column_index = 0;
-  const char* code_bounds = nullptr;
-  size_t code_bits = 0;
+  absl::InlinedVector<CodeBounds, 1> code_bounds;
 };
 
 // Applies a filter to the summaries of lists.

@@ -19,8 +19,8 @@ namespace flashvec {
 std::string PackCodeBounds(const pb::AttributeColumn& column,
                            std::span<const uint64_t> code_bounds);
 
-// `lists` are the concatenated lists of one group, from EncodeList. `value_column` is set for the
-// value lists of that attribute, which also have a result of PackCodeBounds.
+// `lists` are the concatenated lists of one group, from EncodeList. For value lists,
+// `value_column` is their first attribute, and they have a result of PackCodeBounds for each.
 std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
                                 std::optional<int> value_column,
                                 std::string_view packed_code_bounds = {});

@@ -7,6 +7,7 @@
 
 #include "index/attributes/attribute_dictionary.h"
 #include "index/attributes/value_frequencies.h"
+#include "index/attributes/value_groups.h"
 #include "index/codec_selection/sample_index.h"
 #include "index/encoding/list_layout.h"
 #include "index/recall_promise.h"
@@ -14,6 +15,9 @@
 
 namespace flashvec {
 namespace {
+
+// Value lists are more precise than the others, and not all full.
+constexpr double kCopiesPerValueEntry = 1.5;
 
 constexpr double kMinBits = 2;
 constexpr double kExtraBitsByPrecisionStep[kMaxPrecisionStep] = {0, 0.5, 1.5, 3};
@@ -205,17 +209,21 @@ double ComputeAffordableCopies(const pb::Codec& codec) {
 }
 
 double EstimateValueListCopies(const pb::AttributeColumn& column) {
-  // They are more precise, and not all full.
-  constexpr double kCopiesPerEntry = 1.5;
   // The sample may lack the rare values, and each partition has at least one list.
   constexpr double kMinEntriesPerRow = 0.02;
-  return kCopiesPerEntry * std::max(ValueFrequencies(column).GetEntriesPerRow(), kMinEntriesPerRow);
+  return kCopiesPerValueEntry *
+         std::max(ValueFrequencies(column).GetEntriesPerRow(), kMinEntriesPerRow);
 }
 
 double EstimateValueListCopies(const pb::Codec& codec) {
   double copies = 0;
-  for (const pb::AttributeColumn& column : codec.attributes()) {
-    if (HasValueLists(column)) copies += EstimateValueListCopies(column);
+  const AttributeColumns& columns = codec.attributes();
+  for (int first = 0; first < columns.size(); ++first) {
+    if (!StartsValueGroup(columns, first)) continue;
+    double sum = 0;
+    for (const int i : ListGroupColumns(columns, first)) sum += EstimateValueListCopies(columns[i]);
+    // A shared group has each row at most once.
+    copies += SharesValueLists(columns[first]) ? std::min(sum, kCopiesPerValueEntry) : sum;
   }
   return copies;
 }

@@ -6,7 +6,7 @@
 #include <limits>
 #include <tuple>
 
-#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/value_groups.h"
 #include "index/encoding/index_space.h"
 
 namespace flashvec {
@@ -50,14 +50,13 @@ std::span<const float> RoutingData::MapQuery(std::span<const float> query) const
 }
 
 RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& codec) {
-  const auto value_group_count = std::ranges::count_if(codec.ToProto().attributes(), HasValueLists);
   return {.vector_count = manifest.vector_count(),
           .skip_limits = SkipLimits::FromManifest(manifest),
           .distance_origin = codec.GetDistanceOrigin(),
           .promise = &manifest.promise(),
           .has_distance_errors = codec.encoding() != kRawEncoding,
           .precise_codec = codec.GetPreciseListCodec(),
-          .precise_group = static_cast<uint32_t>(value_group_count),
+          .precise_group = CountValueGroups(codec.ToProto().attributes()),
           .index_space = &codec.index_space()};
 }
 
