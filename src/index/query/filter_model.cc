@@ -247,11 +247,12 @@ bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
                          bool uses_value_lists, size_t k, const FilterFeatures& features) {
   const uint32_t kind =
       filter.conditions().size() != 1 ? kConjunctionKind : filter.conditions().front().column_index;
+  bool is_within_lower_knot = false;
   for (const pb::FilterKnot& knot : model.filter_knots()) {
-    if (knot.kind() != kind || knot.uses_value_lists() != uses_value_lists || knot.k() < k) {
-      continue;
-    }
-    return features[kDepthIndex] <= knot.max_features(kDepthIndex);
+    if (knot.kind() != kind || knot.uses_value_lists() != uses_value_lists) continue;
+    const bool is_within = features[kDepthIndex] <= knot.max_features(kDepthIndex);
+    if (knot.k() >= k) return is_within || (knot.k() > k && is_within_lower_knot);
+    is_within_lower_knot = is_within;
   }
   return false;
 }

@@ -56,7 +56,8 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
                              bool uses_value_lists, size_t k, const FilterFeatures& features,
                              bool avoids_nearest_lists);
 
-// Whether a knot of the filter's kind, at `k` or above, was fitted to results as deep as these.
+// Whether the filter's kind has a knot at `k` or above, and one of those that `k` lies between was
+// fitted to results as deep as these.
 bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
                          bool uses_value_lists, size_t k, const FilterFeatures& features);
 
