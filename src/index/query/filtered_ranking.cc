@@ -145,7 +145,9 @@ bool FilteredRanking::MayLeaveOnlyDistantRows() const {
 
 double FilteredRanking::GetToleratedMissRatio(size_t k) const {
   // The recall of value lists has a long tail, of which calibration sees only a few queries.
-  return k >= kTailRuleMinK && uses_value_lists_ ? kToleratedTailMissRatio : kToleratedMissRatio;
+  if (k < kTailRuleMinK || !uses_value_lists_) return kToleratedMissRatio;
+  // The estimate is too high only while most lists are unread.
+  return GetUnreadListRatio() < 1 ? 1 : kToleratedTailMissRatio;
 }
 
 double FilteredRanking::GetUnreadListRatio() const {
