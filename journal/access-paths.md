@@ -19,7 +19,34 @@ also replace three of the eight copies. The two builds also differ by unrelated 
 | Two `tags`, for which no room was left | 204 | 155 |
 
 With four copies instead of five, `tags` also gets value lists and falls from 155 to 0.50, while a plain query rises by 7% to
-1.01 MB. The recall tests have not run with that limit, so it is still five.
+1.01 MB. The limit is now four. I looked for that copy elsewhere, on a million rows, and found none: value lists take 1.44 copies for
+each entry where 1.5 are assumed, and all lists but the precise ones take 545 of a replica's 575 bytes.
+
+## Shared value lists
+
+Six numeric attributes need 9 copies, and `rec` has 8 to give. These options were compared on paper, for partitions of 230 value lists:
+
+| Option | Flash | Lists of each partition for one rare value | Outcome |
+| --- | --- | --- | --- |
+| None | | About 730 | The whole index |
+| Three copies for plain queries | In the budget | 6 | Taxes every query, for one more attribute |
+| Spare drive space | 70 bytes for each entry, beyond the budget | 6 | The centroids would also exceed the RAM limit |
+| An index from a value to its ids | 8 bytes for each entry | One dependent read for each match, in all | 13 times a plain query at 2,000 matches, and no ranges |
+| **A grid of two or three attributes in one copy** | None | 15 or 38 | Built. It has no division by position, so wide ranges cost more |
+
+A list attribute cannot be part of a grid, since each element needs its own entry, but pairs of scalars make room for it. With more than
+about four elements in each row it still gets none. Only the index of ids would fit then.
+
+## Disjunctions
+
+An `$or` had no access path. It now reads the value lists of all its operands, if each has some and together they cover under 35%
+of the rows. A row in two of them is merged like any other copy.
+
+## Conjunctions of wide conditions
+
+Three conditions of 10% leave 1,000 of a million rows, and the query reads all 750 value lists of one of them, five times a plain query. That is the
+roofline of a layout by one attribute: 1.3 matches in each list. An exact index of the rows would still read 550 of those lists, or 1,000 rows by id.
+Only a copy divided by all three attributes reaches twice the plain bytes, and six attributes have 20 such triples.
 
 ## Copies for frequent values
 
@@ -39,5 +66,5 @@ Merged copies were worse than none, so they were dropped. Copies would have to b
 
 ## Not tried
 
-Training for each frequent value. An index of attribute codes without vectors, which would need a
-dependent read. Calibrating disjunctions, which now get the margin and the checks of fragmented filters.
+Training for each frequent value. [A better prediction](attribute-filters.md#absolute-score-gaps) recovered most of the margin
+instead. Bands of one list for integers that are only compared for equality. Calibrating disjunctions, which now get the margin and the checks of fragmented filters.

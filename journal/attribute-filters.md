@@ -82,6 +82,45 @@ Their margin then took two more changes. With `price` at 10% on `rec`:
 These were chosen on the queries of the final measurement. On 500,000 generated rows, before both, every filter of the
 benchmark kept the promise, and 50% cost 1.9 to 2.0 times the bytes.
 
+## Absolute score gaps
+
+On a million rows of `rec`, one value with 10% of the rows had a mean recall of 0.96. My guess was that the margin was simply too large. Scaling
+the budget showed that it hid a poor prediction. These are 500 queries with `country` at 10%, and no further batch unless stated:
+
+| Budget | Lists | Recall | Its standard deviation | Queries below 0.8 |
+| --- | --- | --- | --- | --- |
+| As calibrated, with further batches | 352 | 0.959 | 0.029 | 0 |
+| 0.7 times | 202 | 0.919 | 0.064 | 4.8% |
+| 0.55 times | 161 | 0.894 | 0.080 | 11.4% |
+| 0.45 times, with further batches above 1.2 times the allowed misses | 291 | 0.929 | 0.059 | 2.2% |
+
+So the query's own check cannot replace the margin. All features were ratios, and the budget was relative to the unfiltered count, which
+describes a tenth of the depth. An offline model of the value lists, with exact distances, compared predictors of the lists for a recall of 0.93:
+
+| Residual of log2(lists); lists at the promise | `rec` | `text` | `tower` |
+| --- | --- | --- | --- |
+| A constant | 1.33; 348 | 0.79; 185 | 0.56; 284 |
+| Two ratios of score gaps | 1.06; 405 | 0.63; 186 | 0.50; 306 |
+| One absolute gap, between the ranks 18 and 150 | 0.44; 221 | 0.36; 117 | 0.29; 223 |
+| **Five absolute gaps** | 0.42; 220 | 0.34; 110 | 0.26; 222 |
+| Each query's own count | 207 | 104 | 213 |
+| That count, with the lists in the order of their results | 160 | 91 | 182 |
+
+Ranking by the standard score of the true threshold gained under 3%. In the product, on the same lists of `rec`:
+
+| Lists for 10% of the rows | `country` | `active` | `price` | `topic` |
+| --- | --- | --- | --- | --- |
+| Before | 352 | 403 | 430 | 541 |
+| With the gaps | 325 | 274 | 319 | 580 |
+| And the late results scaled by the unread share of the lists | 173 | 273 | 283 | 544 |
+
+The check had sent 26% of the `country` queries to a further batch, since it overestimates the misses of value lists. The scaling of the
+last row failed `ValueListsKeepTheTailRuleWithALowBudget`: on Gaussian rows, up to 38% of the queries fell below 0.8 once half of the lists
+were read. A tolerance of 1.4 times the allowed misses is about the same at a quarter of the lists, and passes.
+
+A fragmented filter used to get the largest budget of its attributes, even of one that it hardly restricts. It now gets their mean,
+weighted by each condition's part in the variance of the outcome. With the gaps, an `$or` for 50% fell from 3.9 to 2.4 times the plain bytes.
+
 ## Service level
 
 A `topic` filter for 10% misses it on a reference node. Its mean of 6.6 MB alone takes 4.4 ms of the node's drives,

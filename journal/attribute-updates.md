@@ -4,7 +4,7 @@ A list entry has the codes of its row's attributes. The value lists and the hist
 An update names only an id, and nothing maps an id to its lists. A row that newly matches is therefore in a list that the filter
 would skip, perhaps under a value that the dictionary lacks.
 
-Only the last option was built. The others were compared on paper.
+Of the first options, only the last was built, and the others were compared on paper. [Lookups](#looking-up-the-newly-matching-rows) now complement it.
 
 | Option | Outcome |
 | --- | --- |
@@ -34,3 +34,26 @@ With 20% of the rows updated, the lookups took 44% of the CPU time of the 50% fi
 integer keys as words, lowered that to 35%. A profile then pointed at the loads from the presence bitmap, but giving them a loop of their own
 changed nothing beyond the noise of a busy machine: the share was 37%. Looking up only the entries near the k-th distance would make the scan's
 statistics depend on the order in which its lists arrive.
+
+## Looking up the newly matching rows
+
+One update was enough for the cost in the last row of that table, and it starts no compaction. The id index then made these possible:
+
+| Option | Outcome |
+| --- | --- |
+| Turn every update into a written row | On paper: a read of 8 KiB and about 500 bytes of RAM for each update on each replica, also where no filter is selective. The log would wait for drives and peers |
+| Look up each updated row's list, and also read the near ones | On paper: a list for each candidate in every query. Only about 1 candidate in 10 is a result, so 5% updated rows would add 1,000 lists |
+| Look up the matching rows in every query | On paper: 500 pages for a filter of 1% and 5% updated rows of a million, three times its lists, and growing with the index |
+| **The same, and keep the rows in RAM** | The lists of the filter without updates. Each row is read once by each node whose queries need it |
+
+Each of the 1,024 buckets now also lists its updates, and drops the superseded ones when they are half. A scan returns an entry only if
+its code matches as well as its update, and the coordinator adds exactly the other matching rows. So the two never overlap, and other
+nodes need no new field: they are told that no update matches. The choice depends only on the bucket counts at the revision, and
+the cache holds rows of the build, so answers stay deterministic.
+
+My first limit assumed that a filter for 10% saves one query's lists by its value lists. With 26% of the rows updated it gave them
+up and read 1,996 lists instead of 277, so the saving is six. I also meant to look up rows only on the drives, until a test
+with three nodes showed that a default build often leaves the id index in the store.
+
+[docs/filters.md](../docs/filters.md#measurements) has the figures. The roofline of a warm query is its lists plus one distance for each
+matching update. That is linear in the updates, which is why the limit exists; cells like those of written rows would remove it.
