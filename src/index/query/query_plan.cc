@@ -429,8 +429,23 @@ bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
 bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   const pb::RecallPromise& promise = *routing_.promise;
   const double allowed_rate = GetAllowedMissRate(promise);
-  MissEstimateInputs inputs = {promise, scans_.tasks(), sample, eligibility_->exclude_ids(),
-                               query_.k};
+  // Updates may have removed the matches of the chosen lists. Written rows then fill the answer and
+  // would hide that, so the lists are judged by their own results.
+  MergedResult list_sample;
+  const bool omits_written_rows = sample.written_count > 0 && planner_.UsesFilteredRanking() &&
+                                  !planner_.is_exhaustive() &&
+                                  planner_.filtered_ranking().LacksMatches(scans_.tasks());
+  if (omits_written_rows) {
+    const auto is_removed = [this](uint64_t id) { return eligibility_->RemovesId(id); };
+    scans_.MergeResults(sample.ids.size(), IdPredicate(is_removed), duplicate_rule_, {},
+                        list_sample);
+    if (list_sample.ids.size() < query_.k && list_sample.unproven_shards.empty()) {
+      GrowLists(kMinListGrowth * query_.k / (list_sample.ids.size() + 1), demand);
+      return true;
+    }
+  }
+  MissEstimateInputs inputs = {promise, scans_.tasks(), omits_written_rows ? list_sample : sample,
+                               eligibility_->exclude_ids(), query_.k};
   // See ListPlanner::RaiseOutlierDemand.
   const bool doubles_lists = planner_.doubles_lists();
   if (doubles_lists) inputs.min_k = std::clamp<size_t>(promise.min_k(), 1, query_.k);
