@@ -44,6 +44,7 @@ class NodeBenchmark:
         with run_cluster(
             binary, directory, "--nodes", 1, "--threads-per-node", thread_count,
             "--node-cpus", f"{node_cpus[0]}-{node_cpus[-1]}", *arguments,
+            list_cache_mb=self.options.list_cache_mb,
         ):  # fmt: skip
             yield
 
@@ -163,6 +164,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--build-arguments", default="--max-excluded-ids 1000")
     parser.add_argument("--binary", default="flashvec")
     parser.add_argument("--datasets", nargs="+", choices=METRICS, default=list(METRICS))
+    parser.add_argument("--list-cache-mb", type=int, default=0, help="64 is a node's default")
     parser.add_argument("--duration-s", type=float, default=5, help="of each measurement")
     parser.add_argument("--rates", nargs="+", default=["sift:200", "text:700"], metavar="NAME:RATE")
     parser.add_argument("--timeout-ms", type=float, default=20, help="of the queries of `rates`")

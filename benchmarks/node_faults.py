@@ -1,5 +1,6 @@
 """Stops, stalls and kills the nodes of a local cluster."""
 
+import math
 import os
 import random
 import signal
@@ -10,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 # These reproduce, on one machine, the tail latency of VMs on shared hosts.
-STALLING_NODE_COUNT = 4
+STALLING_NODE_SHARE = 0.2
 STALL_PERIOD_SECONDS = 3
 STALL_SECONDS = (0.005, 0.015)
 MEAN_STALL_GAP_SECONDS = 0.015
@@ -29,8 +30,9 @@ def pause_processes(pids: Sequence[int]) -> Iterator[None]:
 
 @contextmanager
 def stall_processes(pids: Sequence[int]) -> Iterator[None]:
-    """In every period, a few of `pids` are chosen to stop repeatedly for some milliseconds."""
+    """In every period, a fifth of `pids` are chosen to stop repeatedly for some milliseconds."""
     stop_requested = threading.Event()
+    node_count = math.ceil(STALLING_NODE_SHARE * len(pids))
 
     def stall_for_one_period(pid: int) -> None:
         end_time = time.monotonic() + STALL_PERIOD_SECONDS
@@ -40,9 +42,9 @@ def stall_processes(pids: Sequence[int]) -> Iterator[None]:
             time.sleep(random.expovariate(1 / MEAN_STALL_GAP_SECONDS))
 
     def run_periods() -> None:
-        with ThreadPoolExecutor(STALLING_NODE_COUNT) as executor:
+        with ThreadPoolExecutor(node_count) as executor:
             while not stop_requested.is_set():
-                list(executor.map(stall_for_one_period, random.sample(pids, STALLING_NODE_COUNT)))
+                list(executor.map(stall_for_one_period, random.sample(pids, node_count)))
 
     with ThreadPoolExecutor(1) as executor:
         periods = executor.submit(run_periods)

@@ -39,12 +39,15 @@ def run_flashvec(binary: str, *arguments: object) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def run_cluster(binary: str, directory: Path, *arguments: object) -> Iterator[dict[str, Any]]:
-    """Starts a local cluster without a list cache, and stops it even if its start fails."""
+def run_cluster(
+    binary: str, directory: Path, *arguments: object, list_cache_mb: int = 0
+) -> Iterator[dict[str, Any]]:
+    """Starts a local cluster, and stops it even if its start fails."""
     try:
         yield run_flashvec(
-            binary, "cluster", "up", "--directory", directory, "--list-cache-mb", 0, *arguments
-        )
+            binary, "cluster", "up", "--directory", directory, "--list-cache-mb", list_cache_mb,
+            *arguments,
+        )  # fmt: skip
     finally:
         if (directory / "cluster.toml").exists():
             run_flashvec(binary, "cluster", "down", "--directory", directory)

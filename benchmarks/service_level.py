@@ -84,7 +84,7 @@ class Experiment:
 
     def choose_faulty_pids(self) -> list[int]:
         """Returns one node for each trial: the busiest, and then random ones."""
-        busiest_pid = self.find_busiest_pid("--rate", 0.7 * self.goodput, "--zipf", 0)
+        busiest_pid = self.find_busiest_pid("--rate", self.steady_rate, "--zipf", 0)
         other_pids = [pid for pid in self.list_node_pids() if pid != busiest_pid]
         return [busiest_pid, *random.sample(other_pids, self.options.trials - 1)]
 
@@ -152,19 +152,23 @@ class Experiment:
     def goodput(self) -> float:
         return self.options.goodput or self.measure_goodput()
 
+    @property
+    def steady_rate(self) -> float:
+        return float(self.options.load_share * self.goodput)
+
     def measure_fault(
         self,
         name: str,
         fault: AbstractContextManager[None],
         *arguments: object,
-        load_share: float = 0.7,
+        rate: float = 0,
         adaptation_s: float = 0,
         seed: int = 0,
     ) -> None:
         """Reports the requests from `adaptation_s` after the entry into `fault`."""
         end_s = LEAD_SECONDS + self.duration_s
         with self.start_load(
-            "--rate", load_share * self.goodput, *arguments, duration_s=end_s, seed=seed
+            "--rate", rate or self.steady_rate, *arguments, duration_s=end_s, seed=seed
         ) as run:
             time.sleep(LEAD_SECONDS)
             with fault:
@@ -190,9 +194,14 @@ def run_goodput(experiment: Experiment) -> None:
 
 
 def run_stalls(experiment: Experiment) -> None:
+    experiment.measure_fault("stalls", stall_processes(experiment.list_node_pids()))
+
+
+def run_degraded_goodput(experiment: Experiment) -> None:
+    """With one node down and stalls on the others."""
     killed_pid, *pids = random.sample(experiment.list_node_pids(), experiment.options.nodes)
     with experiment.kill_node(killed_pid), stall_processes(pids):
-        experiment.measure_goodput("stalls_")
+        experiment.measure_goodput("degraded_")
 
 
 def run_kills(experiment: Experiment) -> None:
@@ -208,7 +217,8 @@ def run_pauses(experiment: Experiment) -> None:
 
 def run_zone_loss(experiment: Experiment) -> None:
     zone = pause_processes(experiment.list_node_pids()[::ZONE_COUNT])
-    experiment.measure_fault("zone_loss", zone, load_share=0.5, adaptation_s=ADAPTATION_SECONDS)
+    rate = 0.5 * experiment.goodput
+    experiment.measure_fault("zone_loss", zone, rate=rate, adaptation_s=ADAPTATION_SECONDS)
     experiment.start_cluster()
 
 
@@ -218,7 +228,7 @@ def run_publication(experiment: Experiment) -> None:
     (old_version,) = (entry["version"] for entry in versions if entry["state"] == "serving")
     # With the same k range, the lists would be identical, and the nodes would load nothing.
     new_version = experiment.build_index("--no-publish", k_range="999:3000")
-    rate = 0.7 * experiment.goodput
+    rate = experiment.steady_rate
     with experiment.start_load("--rate", rate, duration_s=experiment.options.publication_s) as run:
         experiment.run_command("publish", INDEX, new_version)
         switch_s = time.time() - run.start_time
@@ -273,7 +283,7 @@ def run_batch_jobs(experiment: Experiment) -> None:
     ]  # fmt: skip
     for index in (INDEX, OTHER_INDEX):
         load = experiment.start_load(
-            "--rate", 0.5 * experiment.goodput, duration_s=duration_s + 2 * LEAD_SECONDS
+            "--rate", experiment.steady_rate, duration_s=duration_s + 2 * LEAD_SECONDS
         )
         job_options = argparse.Namespace(**{**vars(options), "index": index})
         with load as run, run_bench(job_options, job_arguments) as job:
@@ -290,7 +300,7 @@ def run_batch_jobs(experiment: Experiment) -> None:
 def run_hot_spots(experiment: Experiment) -> None:
     load = (
         "--rate",
-        0.7 * experiment.goodput,
+        experiment.steady_rate,
         "--hot-start-s",
         LEAD_SECONDS,
         "--hot-period-s",
@@ -334,6 +344,7 @@ SCENARIOS: dict[str, Callable[[Experiment], None]] = {
     "kills": run_kills,
     "zone_loss": run_zone_loss,
     "stalls": run_stalls,
+    "degraded_goodput": run_degraded_goodput,
     "publication": run_publication,
     # Last, because it turns the list cache on.
     "hot_spots": run_hot_spots,
@@ -355,6 +366,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--publication-s", type=float, default=120, help="of that scenario's load")
     parser.add_argument("--trials", type=int, default=10, help="of kills and of pauses")
     parser.add_argument("--goodput", type=float, default=0, help="queries/s; 0 measures it")
+    parser.add_argument("--load-share", type=float, default=0.7, help="of the goodput, in faults")
     parser.add_argument("--query-count", type=int, default=10_000, help="rows of the query file")
     parser.add_argument("--recall-queries", type=int, default=500)
     parser.add_argument("--threads", type=int, default=8, help="of the load generator")
