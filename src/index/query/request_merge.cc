@@ -119,11 +119,4 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
   answer.cap_miss_rate = EstimateCapMissRate(groups.rows(), depth, cap.max_row_count);
 }
 
-void SortTiedIds(std::span<const float> distances, std::span<uint64_t> ids) {
-  for (size_t begin = 0, end = 0; begin < distances.size(); begin = end) {
-    for (++end; end < distances.size() && distances[end] == distances[begin];) ++end;
-    std::ranges::sort(ids.subspan(begin, end - begin));
-  }
-}
-
 }  // namespace flashvec

@@ -50,7 +50,4 @@ struct RequestAnswer {
 void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupCap& cap,
                         RequestAnswer& answer);
 
-// Sorts the `ids` whose ascending `distances` are equal, as some become by rounding.
-void SortTiedIds(std::span<const float> distances, std::span<uint64_t> ids);
-
 }  // namespace flashvec

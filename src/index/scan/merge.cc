@@ -118,7 +118,20 @@ void AppendEntries(const ShardResultView& entries, size_t begin, size_t end, siz
   }
 }
 
+// Returns the first index from `end` whose distance differs from the previous one.
+size_t FindTieEnd(std::span<const float> distances, size_t end) {
+  while (end > 0 && end < distances.size() && distances[end] == distances[end - 1]) ++end;
+  return end;
+}
+
 }  // namespace
+
+void SortTiedIds(std::span<const float> distances, std::span<uint64_t> ids) {
+  for (size_t begin = 0, end = 0; (begin = FindNonIncreasingPair(distances, end)) < ids.size();) {
+    end = FindTieEnd(distances, begin + 1);
+    hwy::VQSort(&ids[begin], end - begin, hwy::SortAscending());
+  }
+}
 
 void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result) {
   thread_local Selector selector;
@@ -129,18 +142,11 @@ void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& re
     order = selector.SelectSmallest(entries.distances, entries.ids.size());
   }
   const std::span<const float> distances = selector.smallest_scores();
-  const auto find_tie_end = [distances](size_t end) {
-    while (end < distances.size() && distances[end] == distances[end - 1]) ++end;
-    return end;
-  };
   // The ids decide which of the entries at the last distance are kept.
-  result.ids.resize(find_tie_end(limit));
+  result.ids.resize(FindTieEnd(distances, limit));
   std::ranges::transform(order.first(result.ids.size()), result.ids.begin(),
                          [ids = entries.ids](uint32_t index) { return ids[index]; });
-  for (size_t begin = 0, end = 0; (begin = FindNonIncreasingPair(distances, end)) < limit;) {
-    end = find_tie_end(begin + 1);
-    hwy::VQSort(&result.ids[begin], end - begin, hwy::SortAscending());
-  }
+  SortTiedIds(distances.first(result.ids.size()), result.ids);
   result.ids.resize(limit);
   result.distances.assign(distances.data(), distances.data() + limit);
   result.is_truncated = order.size() > limit;

@@ -51,6 +51,9 @@ struct ShardResultView {
   }
 };
 
+// Sorts the `ids` of each run of equal values in the ascending `distances`.
+void SortTiedIds(std::span<const float> distances, std::span<uint64_t> ids);
+
 // Overwrites `result` with the first `limit` >= 1 of `entries` in (distance, id) order, without
 // errors. Thread-safe.
 void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result);
