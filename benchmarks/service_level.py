@@ -184,7 +184,8 @@ class Experiment:
 
     @contextmanager
     def publish_version(self, version: int) -> Iterator[None]:
-        self.run_command("publish", INDEX, version)
+        # The versions of run_publication differ in their range of k.
+        self.run_command("publish", INDEX, version, "--allow-schema-change")
         yield
 
 
