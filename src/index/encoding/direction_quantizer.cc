@@ -1,7 +1,6 @@
 #include "index/encoding/direction_quantizer.h"
 
 #include <algorithm>
-#include <cmath>
 #include <cstring>
 #include <span>
 
@@ -16,11 +15,6 @@ namespace {
 
 // With a wider quad, rounding the query to int8 weights would add noticeably to the code's error.
 constexpr size_t kMaxWidthForByteWeights = 6;
-
-// The candidates of SearchEntryScales, relative to the scale for which the fields were chosen.
-constexpr float kScaleFactors[] = {0.88F, 0.94F, 1.0F, 1.07F, 1.14F, 1.22F};
-// The candidates' errors differ by a share that falls with the square root of the dimension.
-constexpr size_t kMaxScaleSearchDimension = 256;
 
 // One row for each quad, in which element 4 * entry + i is the quad's dimension i. This is both the
 // order of trellis chains and the order of bytes in a column of code words.
@@ -104,44 +98,6 @@ std::vector<uint8_t> QuantizeFields(std::span<const QuadStatistics> quads,
   return codes;
 }
 
-// Returns the error that each entry's code leaves after its gain, weighted by importance.
-ArrayXf MeasureErrors(std::span<const QuadStatistics> quads, const FieldAllocation& allocation,
-                      const QuadMatrix& values, const ArrayXf& entry_scales) {
-  QuadMatrix errors = values.rowwise() * RepeatByEntry(entry_scales).transpose();
-  QuantizeFields(quads, allocation, errors);
-  ArrayXf sums = ArrayXf::Zero(values.cols());
-  for (Eigen::Index quad = 0; quad < values.rows(); ++quad) {
-    sums += (values.row(quad) * errors.row(quad)).transpose();
-  }
-  // The gain cancels the error along the entry's own direction.
-  const ArrayXf parallel_errors = SumByEntry(sums);
-  const ArrayXf repeated_errors = RepeatByEntry(parallel_errors);
-  sums.setZero();
-  for (Eigen::Index quad = 0; quad < values.rows(); ++quad) {
-    sums +=
-        (errors.row(quad).transpose() - repeated_errors * values.row(quad).transpose()).square() *
-        quads[quad].importance;
-  }
-  return SumByEntry(sums) / (entry_scales - parallel_errors).square();
-}
-
-// An entry's factors undo any scale, and each scale has another quantization error. Returns the
-// scales with the smallest errors; see journal/residual-codes.md.
-ArrayXf SearchEntryScales(std::span<const QuadStatistics> quads, const FieldAllocation& allocation,
-                          const QuadMatrix& values) {
-  ArrayXf nominal_scales = ComputeEntryScales(quads, allocation, values);
-  if (quads.size() * kQuadSize > kMaxScaleSearchDimension) return nominal_scales;
-  ArrayXf best_scales = nominal_scales;
-  ArrayXf min_errors = ArrayXf::Constant(nominal_scales.size(), HUGE_VALF);
-  for (const float factor : kScaleFactors) {
-    const ArrayXf scales = nominal_scales * factor;
-    const ArrayXf errors = MeasureErrors(quads, allocation, values, scales);
-    best_scales = (errors < min_errors).select(scales, best_scales);
-    min_errors = (errors < min_errors).select(errors, min_errors);
-  }
-  return best_scales;
-}
-
 void PackCodes(std::span<const Field> fields, std::span<const uint8_t> codes, size_t entry_count,
                size_t column_bytes, char* words) {
   const size_t chain_count = codes.size() / fields.size();
@@ -186,7 +142,7 @@ std::vector<double> QuantizeDirections(const Codec& codec, MatrixView directions
   std::memcpy(list + codec.layout().fields_offset, allocation.fields.data(),
               allocation.fields.size() * sizeof(Field));
 
-  ArrayXf entry_scales = SearchEntryScales(quads, allocation, values);
+  ArrayXf entry_scales = ComputeEntryScales(quads, allocation, values);
   for (Eigen::Index entry = 0; const float scale : code_scales) entry_scales[entry++] *= scale;
   const ArrayXf scales = RepeatByEntry(entry_scales);
   const QuadMatrix targets = values.rowwise() * scales.transpose();

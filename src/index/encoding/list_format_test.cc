@@ -151,10 +151,7 @@ class FrozenListTest : public testing::TestWithParam<FrozenList> {
   const std::vector<float> query_ = {1, 2, 3, 4, 5, 6};
 };
 
-// The encoder may choose better codes. Its earlier lists then remain cases of FrozenListTest.
-class FrozenEncoderTest : public FrozenListTest {};
-
-TEST_P(FrozenEncoderTest, EncoderWritesTheFrozenBytes) {
+TEST_P(FrozenListTest, EncoderWritesTheFrozenBytes) {
   const std::vector<ListEntry> entries = {{2047, 0, true}, {5, 1, false}, {1000, 2, true}};
   std::string list = EncodeTestList(codec_, kListId, entries, {values_.data(), 3, 6});
   EXPECT_EQ(list.substr(4, 4), "FVL\3");
@@ -173,38 +170,17 @@ TEST_P(FrozenListTest, ScannerReadsTheFrozenBytes) {
   EXPECT_EQ(ScanLists(codec_, query_, {&list, 1}, 3), GetParam().neighbors);
 }
 
-std::vector<FrozenList> GetCurrentLists() {
-  return {FrozenList{kL2,
-                     kRawEncoding,
-                     "8bed467646564c01efcdab896745230109000000030000000300000002000000"
-                     "0000000000000000000000000000000000000000000000000000000000000000"
-                     "0000000000001041000080c00000803f000000c00000a0400000c0c000004040"
-                     "0000803f00004040000000000000e040000000400000803f000000400000803f"
-                     "0000004000000040e8fb7f01",
-                     {{72, 5}, {118, 1000}, {128, 2047}}},
-          FrozenList{kL2,
-                     kResidualEncoding,
-                     "60e9fe7446564c01efcdab896745230109000000030000000300000002000000"
-                     "0000000080569538dff7fb40c4230000a394bc3d259e703a0500020001000000"
-                     "b53ae6c3102e53d61663b5e39c71e787fd3be8c7bc5c675896ff94fe53039224"
-                     "491293a4ff7f9224922400000000000060f3010400b7000480bb0100e0640000"
-                     "007a00000000e8fb7f01",
-                     {{71.9604416F, 5}, {117.599747F, 1000}, {127.840042F, 2047}}},
-          FrozenList{kInnerProduct,
-                     kResidualEncoding,
-                     "d952173546564c01efcdab896745230109000000030000000300000002000000"
-                     "000000000057d5381636c93e6d4d0100ec26aebfcadbc03b0500020001000000"
-                     "c9be11c414d5d0b4112153567281e867e991d87894cb68c85d7fe25b00ff0040"
-                     "333367e6ff7f0040004000000000000060f3010400b7000480bb0100e0640000"
-                     "007a00000000e8fb7f01",
-                     {{-58.8707314F, 5}, {-31.1074772F, 2047}, {-12.1449032F, 1000}}}};
-}
-
-INSTANTIATE_TEST_SUITE_P(Encodings, FrozenEncoderTest, testing::ValuesIn(GetCurrentLists()));
-INSTANTIATE_TEST_SUITE_P(Encodings, FrozenListTest, testing::ValuesIn(GetCurrentLists()));
 INSTANTIATE_TEST_SUITE_P(
-    Formats1To4, FrozenListTest,
+    Encodings, FrozenListTest,
     testing::Values(FrozenList{kL2,
+                               kRawEncoding,
+                               "8bed467646564c01efcdab896745230109000000030000000300000002000000"
+                               "0000000000000000000000000000000000000000000000000000000000000000"
+                               "0000000000001041000080c00000803f000000c00000a0400000c0c000004040"
+                               "0000803f00004040000000000000e040000000400000803f000000400000803f"
+                               "0000004000000040e8fb7f01",
+                               {{72, 5}, {118, 1000}, {128, 2047}}},
+                    FrozenList{kL2,
                                kResidualEncoding,
                                "65098d9e46564c01efcdab896745230109000000030000000300000002000000"
                                "0000000080569538dff7fb40c42300006672e73db825ec390500020001000000"
