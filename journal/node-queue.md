@@ -107,3 +107,19 @@ core's speed. On a disk, the median was 3% below that of 0.4.0.
 the queries ahead of it under the mutex, in linear time. It now counts those behind it. With 96 threads on 20 shared cores, three alternating
 runs went from 254,000 to 287,000 queries/s to 437,000 to 518,000. A server's share of the target is 38,500. No machine with several NUMA nodes
 was available. A thread's buffers and heap are on its own node, but routing data is wherever its loader ran.
+
+## Trials of 60 s
+
+Two VMs of the same type disagreed, with the training of c8e27e6d on `rec` and 16 threads.
+
+| | Saturation | Misses in 60 s, by rate |
+| --- | --- | --- |
+| A VM whose CPUs waited 36 s for the host during the build and the search | 19,465 | 12,856: 211. 14,485: 1,744. 15,660: 1,207. 16,484: 1,493 |
+| One that waited 0.6 s | 20,678 | 15,000: 1. 16,000: 320 |
+
+The first guess was that seconds with a popular hard query exhaust the queue's credit, so that small queries are refused too. But the
+first VM's misses do not grow with the rate, and each count equals about 0.1 s of requests, so stalls of the host are the likelier cause.
+On the second, the worst seconds had 1.2 to 1.3 times the mean work. They cost at most 47 misses, of queries with 660 to 1,024 lists, as designed.
+The other 255 came in the first 0.3 s of the run, at every size. That was not traced, and it alone would fail a trial of under 16 s.
+
+Running identical waiting queries on one thread, to share their reads, was not built. By calculation two hard ones would not fit in the timeout.

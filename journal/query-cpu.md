@@ -88,3 +88,23 @@ The candidate has the node queue and all changes above but the last and the popu
 
 The medians differ by 4.1x and 2.5x, nearly all of it from the node queue. 0.4.0 had 6,500 in the earlier comparison, so 2.3x,
 against its best run, is the safer figure for 16 threads. **The saturation rate on disk shows no gain.**
+
+## The profile with trained lists
+
+`rec` at saturation on 16 threads of an idle Zen 3 VM, with the training of c8e27e6d: 124 lists, 98 reads, 1.02 MB and 767 µs per
+query. Times are shares of `perf` samples, by function. The limits are those of the first table.
+
+| Stage | µs | Limit | What is left |
+| --- | --- | --- | --- |
+| Kernel: copying from tmpfs, finding its pages | 107, 81 | 110 | Only tmpfs has the second part |
+| Kernel: io_uring, TCP and wake-ups | 83 | | |
+| Products of codes and query | 86 | 43 | The limit is nine AVX2 operations for 61,000 fields and vectors, on four pipes at 3.2 GHz |
+| Checksum; set-up, factors and transforms | 24; 39 | 22 | |
+| Deduplication | 68 | 17 with the sorts | 51 in the id table's loop |
+| Sorting, also for routing | 55 | | 14 were a scalar search for tied distances |
+| Routing | 82 | 21 | 43 in the kernel, which reads 0.8 MB at 19 GB/s |
+| The rest | 142 | 12 | No function has 12 µs |
+
+No stage of user space has over 11% of the time, so 0.7 would need gains in
+all of them. The search for ties now uses the SIMD kernel of the selection. [Better codes](residual-codes.md#the-best-of-several-scales)
+save 2% to 3% of the lists. The profile of `tower` 10M was missed: its samples preceded the load.
