@@ -66,6 +66,6 @@ the RMS error at ranks 1,000 to 3,000, relative to the distance between ranks 30
 A query scans 6 to 24 entries for each result, so the contents of the lists matter more than the codes. The guess that
 equal moments would call for a less isotropic bit allocation was wrong.
 
-None of these is built. Six scales need no change of the format or the scan. They are worth about a sixth of a bit per
+None of these is in the product; the [six scales](residual-codes.md#the-best-of-several-scales) were tried. They need no change of the format or the scan. They are worth about a sixth of a bit per
 dimension, or 3 to 4% of an entry, and raise the encoding from 1 to 3 µs per entry. Entries shrink only by 32-bit words,
 and at equal size the recall rises by 0.0003 to 0.0017.

@@ -108,7 +108,7 @@ query. Times are shares of `perf` samples, by function. The limits are those of 
 No stage of user space has over 11% of the time, so 0.7 would need gains in
 all of them. The search for ties now uses the SIMD kernel of the selection, and takes 0.9 µs instead of 12 by the method above.
 [Better codes](residual-codes.md#the-best-of-several-scales)
-save 2% to 3% of the lists. The profile of `tower` 10M was missed: its samples preceded the load.
+save 2% to 3% of the lists, and this index had them, but they were withdrawn. The profile of `tower` 10M was missed: its samples preceded the load.
 
 Finding and prefetching about 350 group blocks takes nearly as long as scoring them. Spreading their page prefetches over the scoring loop, and
 loading only the candidates' primary counts, moved that time and saved none: routing took 134 µs against 125, in a run whose other user-space stages were 9% slower.

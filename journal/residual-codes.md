@@ -96,6 +96,33 @@ error. That error has heavy tails, and a bit per dimension buys only about 0.85 
 The layers' scales come from coordinate descent on `text`. Above 8 bits the optimum clipped values in
 the unit tests' data, so those scales are 5-20% wider.
 
+## The best of several scales
+
+An entry's factors undo the scale at which its direction was quantized, so the encoder may try several and keep the code with the
+smallest error. That changes neither the format nor the scan. Cells are the bits of precision that this gains at 3.5 / 4.5 bits per
+dimension, for the ten nearest rows of 3,000 logged queries, in 220 k-means lists of 44,000 rows.
+
+| Scales | `tower` | `rec` | `text` | µs per entry |
+| --- | --- | --- | --- | --- |
+| One | 0 | 0 | 0 | 1.3 |
+| 4 from 0.9 to 1.12 | 0.09 / 0.11 | 0.10 / 0.16 | 0.11 / 0.14 | 3.2 |
+| **6 from 0.88 to 1.22** | 0.12 / 0.15 | 0.13 / 0.19 | 0.12 / 0.19 | 2.6, on a less busy core |
+| 8 from 0.9 to 1.1 | 0.09 / 0.14 | 0.11 / 0.17 | 0.14 / 0.18 | 4.5 |
+| 8 from 0.8 to 1.3 | 0.12 / 0.17 | 0.15 / 0.20 | 0.14 / 0.21 | 5.4 |
+| 16 from 0.8 to 1.25 | 0.14 / 0.19 | 0.16 / 0.23 | 0.16 / 0.24 | 10 |
+
+In one build each, the gate's lists at k = 1,000 / 3,000 went from 90.2 / 164.1 to 87.2 / 160.0 on `rec`, and from 179.3 / 325.6
+to 175.6 / 319.9 on `tower` 10M. The hope was that codes would lose a 32-bit word, an eighth of an entry. Neither did: the
+[exclusions](exclusions.md#precision) need a pilot miss rate of 0.0405, and at 3.5 bits that of `rec` fell only from 0.049 to 0.045. `tower`
+misses 4 bits by about 2% of its rate. Above 256 dimensions the search is off, since by calculation it gains under 0.07 bits.
+
+**The search is not in the product.** The commit "index: encode each entry at the best of six scales" has it, and the next one removes it.
+With it, `test_quantile_holds_with_many_tied_distances` got 5 answers that the node judged to be below the target, instead of none. The likely cause, which was
+not isolated, is that the pilot chooses fewer bits while `ResidualErrorModel` still assumes the error of one scale. That model would need a flag in the codec, since
+stored lists lack the gain. `test_version_with_precise_lists_is_refused_once_the_drives_are_full` also failed, as its six indexes then fit.
+
+Two factor bytes instead of three lose 0.04 to 0.07 bits at 4.5 bits per dimension, which is about what the byte is worth.
+
 ## What did not pay
 
 | Idea | Outcome |
