@@ -369,7 +369,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--goodput", type=float, default=0, help="queries/s; 0 measures it")
     parser.add_argument("--load-share", type=float, default=0.7, help="of the goodput, in faults")
     parser.add_argument("--query-count", type=int, default=10_000, help="rows of the query file")
-    parser.add_argument("--recall-queries", type=int, default=500)
+    parser.add_argument(
+        "--recall-queries",
+        type=int,
+        default=500,
+        help="0 for a publication without groundtruth.bin",
+    )
     parser.add_argument("--threads", type=int, default=8, help="of the load generator")
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
     parser.add_argument(
