@@ -108,7 +108,19 @@ query. Times are shares of `perf` samples, by function. The limits are those of 
 No stage of user space has over 11% of the time, so 0.7 would need gains in
 all of them. The search for ties now uses the SIMD kernel of the selection, and takes 0.9 µs instead of 12 by the method above.
 [Better codes](residual-codes.md#the-best-of-several-scales)
-save 2% to 3% of the lists, and this index had them, but they were withdrawn. The profile of `tower` 10M was missed: its samples preceded the load.
+save 2% to 3% of the lists, and this index had them, but they were withdrawn.
 
 Finding and prefetching about 350 group blocks takes nearly as long as scoring them. Spreading their page prefetches over the scoring loop, and
 loading only the candidates' primary counts, moved that time and saved none: routing took 134 µs against 125, in a run whose other user-space stages were 9% slower.
+
+`tower` 10M, on one core of a busy Zen 5 VM at c8e27e6d, reads 3.1 MB in 213 reads and takes 1,810 µs:
+
+| Stage | µs |
+| --- | --- |
+| Kernel: copying from tmpfs; finding its pages; the rest | 460; 440; 150 |
+| Transforms and scan; checksum | 160; 55 |
+| Routing, 0.9 MB | 150 |
+| Deduplication; sorting | 105; 35 |
+| The rest | 255 |
+
+Half of it is tmpfs, so only fewer bytes would change it much. Routing is 8%.
