@@ -9,6 +9,8 @@ BuiltVersion::BuiltVersion() {
   store = ObjectStore::Open({.uri = directory.path() / "store", .create_directory = true}).value();
   pb::BuildSpec spec = WriteBuildInput(directory.path(), kL2, vectors);
   spec.set_shard_count(kShardCount);
+  // In an index this small, one shard could get only precise lists, which no query here reads.
+  spec.set_omit_precise_lists(true);
   spec.set_partition_vector_count(500);
   spec.mutable_promise()->set_min_k(10);
   spec.mutable_promise()->set_max_k(10'000);

@@ -174,8 +174,8 @@ TEST_F(QueryPathTest, NamesTheInvalidField) {
   EXPECT_THAT(Search(MakeRequest(0, 0)), IsError(StatusCode::kInvalidArgument, "k is 0"));
   EXPECT_THAT(Search(MakeRequest(0, 10'001)), IsError(StatusCode::kInvalidArgument, "k is 10001"));
   v1::SearchRequest request = MakeRequest(0, 10);
-  request.mutable_exclude_ids()->Resize(10'001, 0);
-  EXPECT_THAT(Search(request), IsError(StatusCode::kInvalidArgument, "exclude_ids has 10001"));
+  request.mutable_exclude_ids()->Resize(100'001, 0);
+  EXPECT_THAT(Search(request), IsError(StatusCode::kInvalidArgument, "exclude_ids has 100001"));
   request.add_query(0);
   EXPECT_THAT(Search(request), IsError(StatusCode::kInvalidArgument, "dimension 13"));
   request = MakeRequest(0, 10);
