@@ -287,7 +287,7 @@ def measure_load(
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.set_defaults(query_count=200)
+    parser.set_defaults(query_count=200, build_arguments="")
     parser.add_argument("--index", default=INDEX)
     parser.add_argument("--load", action="store_true")
     parser.add_argument("--duration-s", type=float, default=30, help="of each run of --load")

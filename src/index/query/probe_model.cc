@@ -44,18 +44,20 @@ class KnotInterpolator {
     }
   }
 
-  // `get_log_count` maps a knot to the base-2 logarithm of a count.
+  // `get_log_count` maps a knot to the base-2 logarithm of a count. With `is_monotonic`, a knot has
+  // at least the counts of the lower ones.
   template <typename Function>
-  size_t InterpolateCount(Function get_log_count) const {
+  size_t InterpolateCount(Function get_log_count, bool is_monotonic = true) const {
+    is_monotonic &= !UsesFormat2Rules(model_);
     double lower_log_count = 0;
     for (const pb::ProbeKnot& knot : model_.knots()) {
       if (&knot == upper_) break;
-      if (!UsesFormat2Rules(model_) || &knot == lower_) {
+      if (is_monotonic || &knot == lower_) {
         lower_log_count = std::max(lower_log_count, get_log_count(knot));
       }
     }
     double log_count = get_log_count(*upper_);
-    if (!UsesFormat2Rules(model_)) log_count = std::max(log_count, lower_log_count);
+    if (is_monotonic) log_count = std::max(log_count, lower_log_count);
     log_count += lower_weight_ * (lower_log_count - log_count);
     return RoundListCount(log_count + log_scale_);
   }
@@ -328,11 +330,14 @@ size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {
   if (proto_.knots(0).exclusions().empty() && !proto_.has_tier_limits()) {
     return k + static_cast<size_t>(kProbeKPerExcludedId * count);
   }
-  return KnotInterpolator(proto_, k).InterpolateCount([&](const pb::ProbeKnot& knot) {
-    // With a precise tier, the points of a knot end at its k, so it gets the same share of its k.
-    const double scale = proto_.has_tier_limits() ? knot.k() / static_cast<double>(k) : 1;
-    return InterpolateLogProbeK(knot, scale * count);
-  });
+  // With a precise tier, the points of a knot end at its k, so it gets the same share of its k. The
+  // second page of a small k can need far more lists than that of a large one.
+  const bool has_tiers = proto_.has_tier_limits();
+  const auto get_log_probe_k = [&](const pb::ProbeKnot& knot) {
+    return InterpolateLogProbeK(knot,
+                                has_tiers ? count * knot.k() / static_cast<double>(k) : count);
+  };
+  return KnotInterpolator(proto_, k).InterpolateCount(get_log_probe_k, /*is_monotonic=*/!has_tiers);
 }
 
 size_t ProbeModel::CountPreciseLists(size_t k, size_t removed_count) const {

@@ -93,7 +93,7 @@ TEST(ProbeModelTest, AFewExcludedIdsDoNotGetTheProbeKOfASmallerKnotsSecondPage) 
   pb::ProbeModel proto;
   proto.mutable_anchors();
   proto.mutable_tier_limits();
-  for (const auto& [k, probe_k] : {std::pair{10, 8000}, {1000, 11'000}}) {
+  for (const auto& [k, probe_k] : {std::pair{10, 60'000}, {1000, 11'000}}) {
     pb::ExclusionPoint& point = *AddKnot(k, 10, proto).add_exclusions();
     point.set_excluded_count(k);
     point.set_probe_k(probe_k);

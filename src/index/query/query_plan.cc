@@ -284,6 +284,7 @@ void QueryPlan::EvaluateAnswer() {
   }
   ListDemand demand = planner_.demand();
   if (state_.has_fixed_lists || !PlanNextBatch(demand)) return FinishAnswer();
+  if (state_.result_count < query_.candidate_count && MayOmitCandidates(kInfinity)) scans_.Clear();
   // A deferred shard would scan its earlier lists again.
   demand.may_defer_shards = scans_.tasks().empty();
   if (std::exchange(state_.has_raised_k, false) && !demand.uses_precise_lists &&

@@ -94,6 +94,8 @@ class QueryPlan {
   void ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate);
   // Finishes without further lists or an estimate of the misses, until ResumeWithK is called.
   void AcceptCandidates();
+  // Whether its lists are not all read or checked, as after AcceptCandidates.
+  bool is_provisional() const { return state_.has_raised_k; }
   float GetDistanceOffset() const;
 
   std::span<const float> vector() const { return query_.vector; }

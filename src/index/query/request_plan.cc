@@ -31,6 +31,9 @@ constexpr double kProbedListShare = 0.5;
 // the depths are predictions, that must also hold for an answer this many times as deep.
 constexpr double kNegligibleShare = 0.15;
 constexpr double kNegligibleDepthMargin = 2;
+// Vectors that were predicted to be negligible cause a third batch only if they have this share of
+// the answer together.
+constexpr double kToleratedProvisionalShare = 0.06;
 // Shares of the allowed miss rate. The margin of calibration covers the first, whether it comes
 // from a cap or from vectors whose plans miss the target. Unread lists cause about the second, so
 // further lists can make up for a cap that adds up to three quarters of it.
@@ -158,6 +161,12 @@ void RequestPlan::ResumePlans() {
   const std::vector<double> depths = predicts_depths ? PredictDepths(1) : std::vector<double>();
   const std::vector<double> max_depths =
       predicts_depths ? PredictDepths(kNegligibleDepthMargin) : depths;
+  size_t provisional_count = 0;
+  for (size_t i = 0; i < request_.vector_count; ++i) {
+    if (plans_[i]->is_provisional()) provisional_count += vector_results_[i].answer_count;
+  }
+  const bool accepts_provisional_plans =
+      scan_step_count_ > 1 && provisional_count < kToleratedProvisionalShare * answer_.ids.size();
   for (size_t i = 0; i < request_.vector_count; ++i) {
     QueryPlan& plan = *plans_[i];
     const size_t found_depth = vector_results_[i].depth;
@@ -175,8 +184,10 @@ void RequestPlan::ResumePlans() {
           (predicts_depths ? std::max(depth, max_depths[i] / kNegligibleDepthMargin) : depth);
       k = std::max<size_t>(k, std::llround(std::min(count + 2 * std::sqrt(count), limit)));
     }
-    if (!may_omit_rows && std::isfinite(answer_.radius) &&
-        (predicts_depths ? max_depths[i] : vector_results_[i].answer_count) < negligible_depth) {
+    const bool is_negligible =
+        (accepts_provisional_plans && plan.is_provisional()) ||
+        (predicts_depths ? max_depths[i] : vector_results_[i].answer_count) < negligible_depth;
+    if (is_negligible && !may_omit_rows && std::isfinite(answer_.radius)) {
       plan.AcceptCandidates();
     } else {
       plan.ResumeWithK(k, GetCandidateCount(k), needs_precision ? answer_.cap_miss_rate : 0);
