@@ -53,3 +53,30 @@ Only the gate applies the denylist. A model fitted under it would be wrong once 
 
 CPU seconds for 20,000 rows of 32 dimensions went from 13.5 to 14.8 with defaults, and from 1.6 to 4.2 with
 `--k-range 10:20`, whose ground truth is now 10,000 deeper. For 2,000 rows, from 1.1 to 1.3 and 0.2 to 0.4.
+
+## Default builds
+
+With a precise tier, each knot has one exclusion point, at e = k. `GetProbeK` still gave every knot the absolute count, took the largest
+result of all lower knots, and interpolated linearly. The figures above are from builds without tiers, so none of this showed.
+
+| Lists relative to a plain query, k = 1,000 | Before | After | Change |
+| --- | --- | --- | --- |
+| 200,000 rows of `rec`, 5% of them seen | 5.12 | 1.08 | Each knot gets the same share of its k, and the interpolation is convex |
+| The same, with a fifth of the results seen | 5.60 | 1.61 | The same; the recall is 0.960 |
+| 1M rows of `text`, page 2 | 24.3 | 3.86 | Only the two nearest knots count. That of k = 3 had a probe k of 59,908 |
+
+Scans also yielded as many results as there were excluded ids, and up to 30,000. They now have room for 4,096 or 2 k of them.
+
+**Page 2 misses its goal of 3.3.** One probe k serves all queries, and the hardest twentieth sets it, with two standard errors. Cells are the
+ratio of the lists, and the recall of all queries, of the easiest fifth and of the hardest; 100 queries:
+
+| Probe k | `tower` 1M | `rec` |
+| --- | --- | --- |
+| 3,000 | 1.91: 0.865, 0.897, 0.849 | 1.65: 0.883, 0.904, 0.849 |
+| 4,000 | 2.31: 0.892, 0.926, 0.868 | 2.02: 0.910, 0.937, 0.869 |
+| 6,000 | 3.04: 0.917, 0.949, 0.889 | 2.71: 0.934, 0.961, 0.892 |
+| 8,000 | 3.70: 0.929, 0.957, 0.900 | 3.36: 0.945, 0.970, 0.902 |
+| 12,000 | 5.22: 0.942, 0.964, 0.918 | 4.79: 0.955, 0.976, 0.915 |
+
+If each fifth got just its own probe k, the ratio would be about 3.0 and 2.6, and about 4 with the margins. That needs a `ProbeLink` in each
+exclusion point, and was not built. Weighting a row's copies by their errors added at most 0.002 of recall.

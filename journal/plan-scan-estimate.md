@@ -78,12 +78,32 @@ With the precise lists disabled, small `text` refused 1% of the queries behind 3
 | One estimate for ordinary and precise lists | Negated `rec` queries stopped at 0.919, with 3% below 0.80. Lists without copies miss about twice the estimate, which is now doubled for them |
 | Twice the results for those scans, in case their cutoff was the cause | No change |
 
+## At most two batches
+
+On default builds, a third batch had four causes: a first scan that was too short to count the denied rows, a displacement that only the second
+batch measured, too few precise lists, and the noise of an estimate from 40 results. The first scan now has room for 128 removed ids and 40
+further results, and a short answer multiplies its removed ids by up to 8. A displaced filter with a small k reads the precise lists at once. The
+second batch is planned for a quarter of the allowed misses, and only a shortfall of three standard errors causes a third.
+
+Cells are the share with a third batch, the recall and the lists, for 200 queries on 200,000 rows of `rec`:
+
+| k = 10 | Before | Two standard errors | **Three, and more margin** |
+| --- | --- | --- | --- |
+| Not the brands of the nearest 100 | 46%, 0.972, 1,081 | 0.5%, 0.979, 767 | 0%, 0.988, 1,043 |
+| Not those of the nearest 1,000 | 74%, 0.981, 2,542 | 5%, 0.963, 1,895 | 0%, 0.967, 1,901 |
+| 10% by topic | 2.5%, 0.949, 145 | 1.5%, 0.947, 122 | 0%, 0.948, 116 |
+| The nearest 30 denied | 97%, 0.993, 809 | | 0%, 0.993, 810 |
+| The nearest 300 denied | 99.5%, 0.997, 1,832 | 0%, 0.997, 1,832 | |
+
+On `tower` 1M, two standard errors left 7.5% and 14.5% in the first two rows, and three left 0% and 0.5%.
+
 ## Left
 
-- A third batch is still common at k = 10 under some filters (2% for 1% by price, 4% for 10% by topic, 47% without the nearest brands), and
-  nearly certain behind three times k denied rows. At k = 1,000, at most 0.5% of the queries with any measured filter took one.
+- Behind more excluded ids than the calibrated pages, 50% to 94% take a third batch, because the estimate must assume successive pages. Scaling the
+  precise lists by the page count ended that only with a margin that read every list of that index, so it was removed.
+- The plain plan has about 4,150 lines, against 3,727 in 0.4.0.
 - Page 2 takes two batches instead of one.
 - Nothing predicts the need for precise lists before the first read. A query whose first batch shows six times the calibrated depth changes to them at once.
 - The tests of depth and density remain. The estimate for the codes overstates the misses of a small k up to four times, so it cannot replace them.
 
-**Tests.** `QueryPlanTest`, `MissEstimateTest`, `DisplacementTest`, `tests/test_below_target.py`, and the recall tests of the earlier entries.
+**Tests.** `QueryPlanTest`, `MissEstimateTest`, `DisplacementTest`, `tests/test_below_target.py`, `tests/test_batch_counts.py`, and the recall tests of the earlier entries.

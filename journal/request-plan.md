@@ -8,44 +8,66 @@ lists repeatedly, and each read for the whole k. A cap applied by the client lea
 ## Design
 
 The answer reaches some *depth* among the nearest rows of each vector. `RequestPlan` runs one `QueryPlan` for each vector in
-lockstep, and gives each its depth as its k. The first batch is for half of an even share of k, or for 1.2 k with one vector
-and a cap. It shows the depths, and a further batch reads the lists that they add.
+lockstep, and gives each its depth as its k. With one vector and a cap, the first batch is for 1.2 k. With several, it has half of the
+lists of half an even share. Each vector's first distances are extrapolated to the radius of the answer, and the second batch
+reads only for the vectors with a share of it.
 
 Scans return the attribute keys of their results, which serve both the cap and `return_attributes`. Codes would be smaller, but
-written and updated values have none. The audit gets the plain answer of one random vector, so it does not check the merge.
+written and updated values have none. The audit gets the plain answer of one vector, chosen by its share of the answer, so it checks
+neither the merge nor the cap. `bench` does, with a second implementation.
 
-## Measurements
+The tables are single runs in one process, on builds with default options and the attributes of `benchmarks/check_requests.py`.
+"Small `rec`" is 200,000 rows. Ratios are lists relative to a plain query. [docs/benchmarks.md](../docs/benchmarks.md#requests) has the final figures.
 
-All of `rec`, built by release 0.4.0 with six attributes and `--k-range 10:10000 --max-excluded-ids 10`, was searched in one
-process, once. Recall is by id against an exact search. Lists are those read, and the ratio is to a plain query of the first
-vector for the same k or, in the last five rows, for the depth of the exact answer. Those rows have 150 requests, and the others 60.
-Brands and topics are 1,000 and 50 regions of the space, creators are mostly within one brand, and sellers are independent of it.
+## A cap on near duplicates gave wrong answers
 
-| Request | k | Recall | Lists | Ratio | Three or more batches |
-| --- | --- | --- | --- | --- | --- |
-| 3 unrelated vectors | 1,000 | 0.927 | 183 | 1.95 | 0% |
-| 8 similar vectors | 1,000 | 0.951 | 222 | 2.40 | 0% |
-| 12 unrelated vectors | 200 | 0.925 | 323 | 6.06 | 0% |
-| The same | 3,000 | 0.911 | 600 | 3.67 | 0% |
-| With seven conditions and 10,000 seen ids | 3,000 | 0.975 | 1,906 | 11.6 | 62% |
-| Also with a cap of 3 by creator | 3,000 | 0.972 | 1,940 | 11.9 | 17% |
-| Or by seller | 3,000 | 0.972 | 2,112 | 12.9 | 8% |
-| One vector, 3 by creator | 2,000 | 0.927 | 141 | 1.10 | 0% |
-| 3 by seller | 2,000 | 0.923 | 146 | 1.04 | 0% |
-| 1 by creator | 100 | 0.926 | 35 | 1.04 | 0% |
-| 3 by brand | 100 | 0.907 | 128 | 1.59 | 37% |
-| 3 by topic | 50 | 0.907 | 183 | 1.74 | 60% |
+Calibration measures misranking only at the last result. A cap adds a cutoff to each full group, and the rows of a group can be far
+closer to each other than the errors of the codes. Capped scans now report errors. `EstimateCapMissRate` sums the probabilities that
+rows cross their group's cutoff, less the same sum without the cap, which calibration covers.
 
-No other design was measured, and the constants of `request_plan.cc` are first choices.
+| 100,000 rows of `tower` in groups of 10 variants; 60 requests | Recall before | After | Ratio before | After |
+| --- | --- | --- | --- | --- |
+| 1 by group, k = 1,000 | 0.565 | 0.935 | 1.33 | 2.39 |
+| 3 by group, k = 2,000 | 0.694 | 0.947 | 1.07 | 2.99 |
+| 3 by group, k = 10 | 0.732 | 0.928 | 1.51 | 3.89 |
+| 3 by an independent seller, k = 2,000 | 0.917 | 0.917 | 1.03 | 1.03 |
+
+Ordinary regions have the same fault in a mild form. With 3 by brand at k = 100 on small `rec` and no remedy, the quarters of the requests
+by that estimate had 0.004, 0.012, 0.018 and 0.028, and a recall of 0.926, 0.906, 0.895 and 0.882.
+
+| Remedy, for that request | Recall | Ratio |
+| --- | --- | --- |
+| None | 0.902 | 1.36 |
+| Precise lists above an estimate of 0.015 | 0.948 | 9.3 |
+| **Up to four times the k as far as 0.035, and precise lists above** | 0.939 | 4.2, median 2.2 |
+
+## The whole request
+
+Twelve vectors, 10,000 seen ids and seven conditions at k = 3,000, without the cap; 40 requests. Each row includes the earlier ones.
+
+| Change | Small `rec`: ratio, third batches | `tower` 1M |
+| --- | --- | --- |
+| Start | 41.7, 15% | |
+| [A few excluded ids get few lists](exclusions.md#default-builds) | 15.8, 13% | |
+| One radius for all vectors; first scans yield three even shares instead of k and all seen ids, which halves the CPU time | 14.9, 0% | |
+| A first batch with a quarter of its lists, and depths from the found rows | 12.1, 60% | 9.2, 10% |
+| Half of its lists, and depths extrapolated from the first rows | 9.8, 8% | 10.3, 10% |
+| Unread lists of the first batch no longer count as lists without matches, and a few more removed ids cause no third batch | 9.9, 3% | 8.5, 0% |
+| [A weighted budget for fragmented filters](access-paths.md), with the cap | 8.4, 5% | |
+
+Three lists hold about 500 entries, so the far end of a small first batch says nothing about the depth. That caused the 60%.
+
+**Roofline.** Without the filter, the twelve vectors read 2.2 (small `rec`), 2.7 (`text`) and 3.3 times (`tower`) the lists of one. A filter
+that passes a scattered half needs 1.7 times the lists, which gives 3.7 to 5.6. The rest is margin: the recall is 0.96 to 0.98, because a
+fragmented filter reads at least 40 lists and 1.4 times its budget for every vector.
+
+**CPU.** The profile is flat: a fifth for the group keys, of which 9% are cache misses in the dictionary; 14% for the errors; 12% for the
+filter's summaries; and 7% for its entries. The distances themselves take under 5%.
 
 ## Left
 
-- Shares are very uneven under the inner product. In four traced requests, one of 12 vectors had all 3,000 results. A smaller
-  first batch should therefore save most, above all under a filter.
-- A dominant vector often has every row of its first lists in the answer. The first batch then overstates the depths of the
-  others, and one of them read the lists of the whole k in each of three such traces.
-- The depth of an incomplete answer is extrapolated linearly, which may explain the third batches of groups that are regions.
-- Nothing estimates how often the codes misrank the rows within a group. Groups of near duplicates are not measured.
-- `text` and `tower` are not measured.
+- The first batch measures a filter's misses, so it could also lower the budget of the second.
+- Prefetch the dictionary in `TupleCollector`, and keep `ResultAttributes` between merges.
+- Groups that are large regions take a third batch in 3% to 18% of the requests.
 
-**Tests.** `tests/test_requests.py`.
+**Tests.** `tests/test_requests.py`, `RequestRecallTest`.
