@@ -81,6 +81,26 @@ def test_promise_holds_behind_the_nearest_rows(cluster, k, excluded_count):
     assert_promise_holds(measure_recalls(cluster, "items", BASE, k, excluded_count), k)
 
 
+def rank_by_several_vectors(vector_count):
+    """Yields matrices of queries, each with all rows in the order of their smallest distance."""
+    generator = np.random.default_rng(6)
+    for _ in range(150):
+        queries = QUERIES[generator.choice(len(QUERIES), vector_count, replace=False)]
+        distances = (BASE**2).sum(axis=1) - 2 * queries @ BASE.T + (queries**2).sum(axis=1)[:, None]
+        yield queries, distances.min(axis=0).argsort()
+
+
+@pytest.mark.usefixtures("summary")
+@pytest.mark.parametrize(("vector_count", "k"), [(32, 1), (32, 10), (8, 800)])
+def test_promise_holds_behind_the_nearest_rows_of_several_vectors(cluster, vector_count, k):
+    client = cluster.connect()
+    recalls = []
+    for queries, rows in rank_by_several_vectors(vector_count):
+        result = client.search("items", queries, k, exclude_ids=rows[:3000], timeout=60)
+        recalls.append(np.isin(rows[3000:][:k], result.ids).mean())
+    assert_promise_holds(np.array(recalls), k)
+
+
 @pytest.mark.usefixtures("summary")
 @pytest.mark.parametrize("near_count", [0, 15_000])
 def test_promise_holds_with_the_most_excluded_ids(cluster, near_count):
@@ -134,3 +154,10 @@ def test_filter_that_removes_the_nearest_brands_is_never_refused(cluster):
             result = client.search("brands", query, k, filter=conditions, timeout=60)
             recalls.append(np.isin(rows[~np.isin(BRANDS[rows], brands)][:k], result.ids).mean())
         assert_promise_holds(np.array(recalls), k)
+    recalls = []
+    for queries, rows in rank_by_several_vectors(16):
+        brands = np.unique(BRANDS[rows[:1000]])
+        conditions = {"brand": {"$nin": brands.tolist()}}
+        result = client.search("brands", queries, 10, filter=conditions, timeout=60)
+        recalls.append(np.isin(rows[~np.isin(BRANDS[rows], brands)][:10], result.ids).mean())
+    assert_promise_holds(np.array(recalls), 10)

@@ -84,6 +84,19 @@ double EstimateDepthRatio(const ScannedQuery& scanned) {
   return query.filter == nullptr ? ratio : std::max(ratio, EstimateRelativeDepth(scans, answer));
 }
 
+bool MayBeDisplaced(const ScannedQuery& scanned) {
+  const auto& [routing, query, planner, scans, answer, sample] = scanned;
+  if (answer.ids.size() < query.k || planner.doubles_lists() ||
+      static_cast<double>(query.k + answer.excluded_count) >
+          kToleratedDepthRatio * static_cast<double>(query.k) ||
+      FindChecksOfPlan(routing, planner, query) == Checks::kListsAndCodes) {
+    return true;
+  }
+  return query.filter != nullptr &&
+         (planner.filtered_ranking().AvoidsNearestLists() || MayHideDisplacement(planner, query) ||
+          EstimateRelativeDepth(scans, answer) > kToleratedDepthRatio);
+}
+
 Checks FindChecksOfScans(const ScannedQuery& scanned, double depth_ratio) {
   const auto& [routing, query, planner, scans, answer, sample] = scanned;
   const size_t page_id_count =

@@ -35,6 +35,10 @@ struct ScannedQuery {
 // See EstimateDepth.
 double EstimateDepthRatio(const ScannedQuery& scanned);
 
+// Whether removed or filtered rows may precede the `answer`, or the lists may not fit the query.
+// Scans that have few results within some radius then do not show that few exist.
+bool MayBeDisplaced(const ScannedQuery& scanned);
+
 // The checks that only the scans show to be necessary.
 Checks FindChecksOfScans(const ScannedQuery& scanned, double depth_ratio);
 

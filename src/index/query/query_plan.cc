@@ -261,11 +261,13 @@ void QueryPlan::ResumeWithK(size_t k, size_t candidate_count, double cap_miss_ra
   EvaluateAnswer();
 }
 
-void QueryPlan::AcceptCandidates() {
-  if (step_ == Step::kDone) return;
-  state_.has_raised_k = true;
+bool QueryPlan::TryAcceptCandidates() {
+  if (step_ == Step::kDone) return true;
   MergeScans(query_.k, answer_);
+  if (MayBeDisplaced({routing_, query_, planner_, scans_.tasks(), answer_, answer_})) return false;
+  state_.has_raised_k = true;
   FinishAnswer();
+  return true;
 }
 
 bool QueryPlan::IsInformed() const {

@@ -93,8 +93,9 @@ class QueryPlan {
   // cover.
   void ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate);
   // Finishes without further lists or an estimate of the misses, until ResumeWithK is called.
-  void AcceptCandidates();
-  // Whether its lists are not all read or checked, as after AcceptCandidates.
+  // Returns false instead if the query MayBeDisplaced.
+  bool TryAcceptCandidates();
+  // Whether its lists are not all read or checked, as after TryAcceptCandidates.
   bool is_provisional() const { return state_.has_raised_k; }
   float GetDistanceOffset() const;
 

@@ -187,11 +187,11 @@ void RequestPlan::ResumePlans() {
     const bool is_negligible =
         (accepts_provisional_plans && plan.is_provisional()) ||
         (predicts_depths ? max_depths[i] : vector_results_[i].answer_count) < negligible_depth;
-    if (is_negligible && !may_omit_rows && std::isfinite(answer_.radius)) {
-      plan.AcceptCandidates();
-    } else {
-      plan.ResumeWithK(k, GetCandidateCount(k), needs_precision ? answer_.cap_miss_rate : 0);
+    if (is_negligible && !may_omit_rows && std::isfinite(answer_.radius) &&
+        plan.TryAcceptCandidates()) {
+      continue;
     }
+    plan.ResumeWithK(k, GetCandidateCount(k), needs_precision ? answer_.cap_miss_rate : 0);
   }
   // The found depths must confirm a prediction.
   if (predicts_depths && answer_.ids.size() == request_.query.k &&
