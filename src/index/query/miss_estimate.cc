@@ -114,7 +114,8 @@ size_t FindTieEnd(const MergedResult& sample, size_t k) {
 double EstimateMissCountFromDensity(const MergedResult& sample, size_t k) {
   // Large errors spread the first results out, since those are the most underestimated.
   const size_t first = k - 1 - k / 4;
-  const size_t last = std::min(FindTieEnd(sample, k) + GetWindowRadius(k), sample.ids.size()) - 1;
+  const size_t last =
+      std::min(FindTieEnd(sample, k) + GetWindowRadius(k), sample.distances.size()) - 1;
   double error_sum = 0;
   for (size_t i = first + 1; i <= last; ++i) {
     if (sample.distances[i] != sample.distances[k - 1]) error_sum += sample.errors[i];
@@ -127,16 +128,18 @@ double EstimateMissCountFromDensity(const MergedResult& sample, size_t k) {
 // the errors exceed the range of `sample`.
 double EstimateMissCountFromGaps(const MergedResult& sample, size_t k) {
   const size_t tie_end = FindTieEnd(sample, k);
-  if (tie_end == sample.ids.size()) return 0;
+  if (tie_end == sample.distances.size()) return 0;
   const double cutoff = (double{sample.distances[k - 1]} + sample.distances[tie_end]) / 2;
   double crossing_count = 0;
-  for (size_t i = 0; i < sample.ids.size(); ++i) {
+  for (size_t i = 0; i < sample.distances.size(); ++i) {
     if (i >= k && i < tie_end) continue;
     crossing_count += EstimateCrossingProbability(sample.distances[i] - cutoff, sample.errors[i]);
   }
   // A miss is a crossing in each direction.
   return crossing_count / 2;
 }
+
+}  // namespace
 
 double EstimateCodeMissRate(const MergedResult& sample, size_t k) {
   if (sample.errors.size() <= k) return 0;
@@ -145,8 +148,6 @@ double EstimateCodeMissRate(const MergedResult& sample, size_t k) {
                                        max_miss_count / kMaxDensityRatio, max_miss_count);
   return std::min(1.0, miss_count / static_cast<double>(k));
 }
-
-}  // namespace
 
 double GetAllowedMissRate(const pb::RecallPromise& promise) {
   return (1 - promise.target()) * (promise.quantile() > 0 ? kQuantileMissShare : 1);
@@ -169,7 +170,7 @@ MissRates EstimateMissRates(const MissEstimateInputs& inputs) {
     rates.misranked_codes = std::max(rates.misranked_codes, EstimateCodeMissRate(inputs.sample, k));
   }
   rates.misranked_codes /= 1 + inputs.code_error_count / std::sqrt(GetWindowRadius(inputs.k));
-  if (inputs.checks_codes) rates.misranked_codes += inputs.cap_miss_rate;
+  if (inputs.checks_codes) rates.misranked_codes += inputs.added_miss_rate;
   return rates;
 }
 

@@ -44,8 +44,8 @@ struct MissEstimateInputs {
   // False if calibration covers the misses of the codes, which then count as 0.
   bool checks_codes = true;
   bool uses_precise_lists = false;
-  // See EstimateCapMissRate.
-  double cap_miss_rate = 0;
+  // The misses of the codes that only the whole request shows.
+  double added_miss_rate = 0;
 };
 
 // Expected shares of the k nearest eligible rows.
@@ -58,6 +58,9 @@ struct MissRates {
 };
 
 MissRates EstimateMissRates(const MissEstimateInputs& inputs);
+
+// MissRates::misranked_codes for one k. Only the distances and errors of `sample` count.
+double EstimateCodeMissRate(const MergedResult& sample, size_t k);
 
 // The probability that a normal error with the standard deviation `error` > 0 moves a distance
 // across a cutoff that is `gap` before or after it.

@@ -246,11 +246,13 @@ bool QueryPlan::ExtendWrittenRows(float max_distance) {
   return true;
 }
 
-void QueryPlan::ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate) {
+void QueryPlan::ResumeWithK(size_t k, size_t candidate_count, double added_miss_rate) {
   CHECK(step_ >= Step::kAwaitDepth && k >= query_.k && candidate_count > 0);
-  const bool has_new_misses = std::exchange(state_.cap_miss_rate, cap_miss_rate) < cap_miss_rate;
+  if (!routing_.has_distance_errors) added_miss_rate = 0;
+  const bool has_new_misses =
+      std::exchange(state_.added_miss_rate, added_miss_rate) < added_miss_rate;
   if (k == query_.k && step_ == Step::kDone && !has_new_misses && !state_.has_raised_k) return;
-  if (cap_miss_rate > 0 && routing_.has_distance_errors) state_.checks = Checks::kListsAndCodes;
+  if (added_miss_rate > 0) state_.checks = Checks::kListsAndCodes;
   query_.candidate_count = candidate_count;
   if (std::exchange(query_.k, k) < k) {
     AllowForRemovedRows();
@@ -261,13 +263,17 @@ void QueryPlan::ResumeWithK(size_t k, size_t candidate_count, double cap_miss_ra
   EvaluateAnswer();
 }
 
-bool QueryPlan::TryAcceptCandidates() {
-  if (step_ == Step::kDone) return true;
-  MergeScans(query_.k, answer_);
-  if (MayBeDisplaced({routing_, query_, planner_, scans_.tasks(), answer_, answer_})) return false;
+void QueryPlan::AcceptCandidates() {
+  if (step_ == Step::kDone) return;
   state_.has_raised_k = true;
+  MergeScans(query_.k, answer_);
   FinishAnswer();
-  return true;
+}
+
+bool QueryPlan::MayBeDisplaced() {
+  MergedResult answer;
+  MergeScans(query_.k, answer);
+  return flashvec::MayBeDisplaced({routing_, query_, planner_, scans_.tasks(), answer, answer});
 }
 
 bool QueryPlan::IsInformed() const {
@@ -357,7 +363,7 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
        state_.result_count < kMaxScanResultCount);
   bool lacks_measurements = state_.checks == Checks::kListsAndCodes && !state_.measures_scans &&
                             (routing_.has_distance_errors || query_.filter == nullptr);
-  if ((state_.cap_miss_rate > 0 && CanUsePreciseLists()) ||
+  if ((state_.added_miss_rate > 0 && CanUsePreciseLists()) ||
       (NeedsPreciseLists(depth_ratio) && (!state_.measures_scans || CountPreciseLists() > 0))) {
     SwitchToPreciseLists(demand);
     lacks_measurements = true;
@@ -472,7 +478,7 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   if (planner_.is_exhaustive()) inputs.unread_list_ratio = 0;
   inputs.checks_codes = state_.checks == Checks::kListsAndCodes;
   inputs.uses_precise_lists = demand.uses_precise_lists;
-  inputs.cap_miss_rate = state_.cap_miss_rate;
+  inputs.added_miss_rate = state_.added_miss_rate;
   const MissRates rates = EstimateMissRates(inputs);
   if (rates.GetTotal() <= max_rate) {
     const bool has_too_few_lists = state_.checks != Checks::kNone && !planner_.is_exhaustive() &&

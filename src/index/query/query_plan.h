@@ -89,13 +89,14 @@ class QueryPlan {
   // Enters kSearchWrittenRows and returns true, unless candidates() has those up to `max_distance`.
   bool ExtendWrittenRows(float max_distance);
   // Continues as a query for `k` >= k(), whose further scans yield `candidate_count` results. A
-  // positive `cap_miss_rate` adds to the misses of the codes, which calibration then does not
+  // positive `added_miss_rate` adds to the misses of the codes, which calibration then does not
   // cover.
-  void ResumeWithK(size_t k, size_t candidate_count, double cap_miss_rate);
+  void ResumeWithK(size_t k, size_t candidate_count, double added_miss_rate);
   // Finishes without further lists or an estimate of the misses, until ResumeWithK is called.
-  // Returns false instead if the query MayBeDisplaced.
-  bool TryAcceptCandidates();
-  // Whether its lists are not all read or checked, as after TryAcceptCandidates.
+  void AcceptCandidates();
+  // See the function MayBeDisplaced.
+  bool MayBeDisplaced();
+  // Whether its lists are not all read or checked, as after AcceptCandidates.
   bool is_provisional() const { return state_.has_raised_k; }
   float GetDistanceOffset() const;
 
@@ -137,7 +138,7 @@ class QueryPlan {
     bool has_fixed_lists = false;
     // Whether the lists were chosen for a smaller k, or are not all read or checked.
     bool has_raised_k = false;
-    double cap_miss_rate = 0;
+    double added_miss_rate = 0;
     // The result of EstimateDepthRatio for the last batch.
     double depth_ratio = 0;
     // Set if they exceed the promise, and no further batch would change that.

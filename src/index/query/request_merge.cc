@@ -95,12 +95,17 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
   const auto is_new = [&](uint64_t id) {
     return vectors.size() == 1 || merged_ids.insert(id).second;
   };
+  const bool has_errors = std::ranges::any_of(
+      vectors, [](const VectorResults& vector) { return !vector.results->errors.empty(); });
   GroupCounter groups(has_cap ? k : 0);
+  const auto add_row = [&](const ResultMerger::Entry& entry) {
+    return groups.AddRow(entry, has_cap ? cap.get_group_key(entry.id) : "");
+  };
   while (!merger.empty() && answer.ids.size() < k) {
     const ResultMerger::Entry entry = merger.PopEntry();
     ++entry.vector->depth;
     if (!is_new(entry.id)) continue;
-    if (has_cap && groups.AddRow(entry, cap.get_group_key(entry.id)) >= cap.max_row_count) {
+    if ((has_cap || has_errors) && add_row(entry) >= (has_cap ? cap.max_row_count : 1)) {
       ++answer.capped_count;
       continue;
     }
@@ -112,11 +117,17 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
   SortTiedIds(answer.distances, answer.ids);
 
   const size_t depth = groups.rows().size();
-  while (has_cap && !merger.empty() && groups.rows().size() < depth + GetWindowRadius(depth)) {
+  while (has_errors && !merger.empty() && groups.rows().size() < depth + GetWindowRadius(depth)) {
     const ResultMerger::Entry entry = merger.PopEntry();
-    if (is_new(entry.id)) groups.AddRow(entry, cap.get_group_key(entry.id));
+    if (is_new(entry.id)) add_row(entry);
   }
-  answer.cap_miss_rate = EstimateCapMissRate(groups.rows(), depth, cap.max_row_count);
+  answer.cap_miss_rate = has_cap ? EstimateCapMissRate(groups.rows(), depth, cap.max_row_count) : 0;
+  MergedResult sample;
+  for (const CappedRow& row : groups.rows()) {
+    sample.distances.push_back(static_cast<float>(row.distance - groups.rows().front().distance));
+    sample.errors.push_back(std::max(row.error, std::numeric_limits<float>::min()));
+  }
+  answer.code_miss_rate = EstimateCodeMissRate(sample, depth);
 }
 
 }  // namespace flashvec

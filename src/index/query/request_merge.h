@@ -44,6 +44,8 @@ struct RequestAnswer {
   double radius = 0;
   // See EstimateCapMissRate.
   double cap_miss_rate = 0;
+  // The result of EstimateCodeMissRate for the rows of all vectors together, without the cap.
+  double code_miss_rate = 0;
 };
 
 // Overwrites `answer` and the outputs of `vectors`. The distance of an id is its smallest.

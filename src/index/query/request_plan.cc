@@ -54,7 +54,10 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
 
   QuerySpec query = request_.query;
   query.shared_eligibility = &eligibility_;
-  query.needs_errors = request_.max_per_group > 0;
+  const bool may_remove_rows =
+      query.filter != nullptr ||
+      query.k + eligibility_.GetMaxRemovedCount() > kToleratedDepthRatio * query.k;
+  query.needs_errors = request_.max_per_group > 0 || (vector_count > 1 && may_remove_rows);
   if (request_.k_per_vector > 0) {
     if (request_.max_per_group == 0) {
       request_.k_per_vector = std::min(request_.k_per_vector, query.k);
@@ -152,6 +155,8 @@ void RequestPlan::ResumePlans() {
   const double unread_share = 1 - std::max(0.0, cap_miss_share) / kUnreadMissShare;
   const bool needs_precision = unread_share * kMaxCapDepthFactor < 1;
   const double depth_factor = needs_precision ? 1 : 1 / unread_share;
+  const double added_miss_rate =
+      (needs_precision ? answer_.cap_miss_rate : 0) + EstimateDisplacedMissRate();
   const bool is_covered = AreDepthsCovered(depth_factor);
   const double negligible_depth =
       kNegligibleShare * static_cast<double>(answer_.ids.size()) / request_.vector_count;
@@ -187,17 +192,48 @@ void RequestPlan::ResumePlans() {
     const bool is_negligible =
         (accepts_provisional_plans && plan.is_provisional()) ||
         (predicts_depths ? max_depths[i] : vector_results_[i].answer_count) < negligible_depth;
-    if (is_negligible && !may_omit_rows && std::isfinite(answer_.radius) &&
-        plan.TryAcceptCandidates()) {
-      continue;
+    if (is_negligible && !may_omit_rows && std::isfinite(answer_.radius) && added_miss_rate == 0 &&
+        (plan.step() == Step::kDone || !plan.MayBeDisplaced())) {
+      plan.AcceptCandidates();
+    } else {
+      plan.ResumeWithK(k, GetCandidateCount(k), added_miss_rate);
     }
-    plan.ResumeWithK(k, GetCandidateCount(k), needs_precision ? answer_.cap_miss_rate : 0);
   }
   // The found depths must confirm a prediction.
   if (predicts_depths && answer_.ids.size() == request_.query.k &&
       std::ranges::min(GetPlans() | std::views::transform(&QueryPlan::step)) == Step::kDone) {
     ResumePlans();
   }
+}
+
+// The rows of one vector compete with those of all, so rows that are removed from any vector make
+// the answer too dense for the codes of every vector.
+double RequestPlan::EstimateDisplacedMissRate() const {
+  const double allowed_rate = 1 - recall_target_;
+  if (request_.vector_count == 1 ||
+      answer_.code_miss_rate <= (1 - kUnreadMissShare) * allowed_rate) {
+    return 0;
+  }
+  size_t plan_k_sum = 0;
+  size_t removed_count = 0;
+  bool is_displaced = false;
+  for (size_t i = 0; i < request_.vector_count; ++i) {
+    plan_k_sum += plans_[i]->k();
+    is_displaced =
+        is_displaced || (request_.query.filter != nullptr && plans_[i]->MayBeDisplaced());
+    const float radius = static_cast<float>(answer_.radius - vector_results_[i].distance_offset);
+    for (const ShardTask& scan : plans_[i]->scans()) {
+      for (size_t j = 0; j < scan.result.ids.size(); ++j) {
+        removed_count +=
+            scan.result.distances[j] <= radius && eligibility_.RemovesId(scan.result.ids[j]);
+      }
+    }
+  }
+  // Each plan overlooks a displacement of a part of its own k.
+  const auto depth = static_cast<double>(answer_.ids.size() + answer_.capped_count);
+  is_displaced |= request_.query.filter != nullptr && plan_k_sum > 2 * depth;
+  is_displaced |= depth + removed_count > kToleratedDepthRatio * depth;
+  return is_displaced ? answer_.code_miss_rate - kUnreadMissShare * allowed_rate : 0;
 }
 
 bool RequestPlan::AreDepthsCovered(double depth_factor) const {

@@ -86,6 +86,8 @@ class RequestPlan {
   void MergeResults();
   // Lets the plans continue from kAwaitDepth.
   void ResumePlans();
+  // The misses of the codes beyond those that the plans allow for, or 0 if there are none.
+  double EstimateDisplacedMissRate() const;
   bool AreDepthsCovered(double depth_factor) const;
   // The depth of each vector in an exact answer that is `factor` times as deep as the request's.
   std::vector<double> PredictDepths(double factor) const;
