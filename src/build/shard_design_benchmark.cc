@@ -115,15 +115,14 @@ double SimulateGoodput(const TasksByQuery& tasks, uint32_t node_count, double sa
 }
 
 // Runs `plan` until every task of its first scan step has its lists.
-absl::Status SelectLists(const RoutingData& routing, std::span<const float> query,
+absl::Status SelectLists(const Codec& codec, float redundancy_penalty,
                          IndexSource& source, QueryPlan& plan) {
   for (;; plan.Advance()) {
     const bool is_scan = plan.step() == QueryPlan::Step::kScanLists;
     for (ShardTask* task : plan.tasks()) {
       if (is_scan && !task->threshold) continue;
       ASSIGN_OR_RETURN(const auto blocks, source.GetGroupBlocks(task->groups));
-      ScoreGroups(routing.router->metric(), routing.MapQuery(query), blocks,
-                  task->GetCandidateLimit(), task->candidates);
+      task->ScoreBlocks(codec, redundancy_penalty, task->vector, blocks);
       if (is_scan) task->SelectLists();
     }
     if (is_scan) return absl::OkStatus();
@@ -151,7 +150,7 @@ absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Codec& code
   for (size_t row = 0; row < queries.row_count(); ++row) {
     plan.Start(routing, {.vector = queries.row(row), .k = 1000 + row * 7 % 2001});
     if (plan.tasks().size() > 1) two_round_share += query_share;
-    RETURN_IF_ERROR(SelectLists(routing, queries.row(row), source, plan));
+    RETURN_IF_ERROR(SelectLists(codec, model.proto().redundancy_penalty(), source, plan));
     const std::vector<uint32_t> choices =
         ListNodes(manifest, plan.planner().ranking().homes(), node_count);
     tasks[row] = {{choices, kQueryTime}};
