@@ -60,6 +60,7 @@ def create_parser() -> argparse.ArgumentParser:
 
     add_step("upload-model", dataset.upload_model).add_argument("model", type=Path)
     generate = add_step("generate", dataset.generate_input)
+    restore = add_step("restore-input", dataset.restore_input)
     merge = add_step("merge-neighbors", dataset.merge_ground_truth)
 
     preempt = add_step("preempt", roles.preempt_workers)
@@ -86,7 +87,7 @@ def create_parser() -> argparse.ArgumentParser:
     stop = add_step("stop", roles.stop_processes)
     stop.add_argument("prefix", nargs="?", default="", help="of their names, such as node")
 
-    for step in (generate, merge, build_step, ids, load_step, write, check, recall):
+    for step in (generate, restore, merge, build_step, ids, load_step, write, check, recall):
         step.add_argument("--vectors", type=parse_count, required=True)
     for step in (load_step, report):
         step.add_argument("--name", required=True, help="unique to the run")

@@ -5,6 +5,7 @@ import functools
 import io
 import os
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -110,65 +111,81 @@ def add_neighbors(
     return merge_neighbors(neighbors, candidates)
 
 
-def process_parts(host: Host, vector_count: int, first_rows: range) -> NeighborKeys:
-    """Generates, uploads and searches the parts that begin at `first_rows`."""
+@dataclass(frozen=True)
+class Part:
+    """One file of the input or of the query log."""
+
+    key: str
+    kind: str
+    rows: range
+
+
+def list_parts(prefix: str, kind: str, rows: range, part_row_count: int) -> list[Part]:
+    return [
+        Part(f"{prefix}/part-{index:05}.fbin", kind, rows[offset : offset + part_row_count])
+        for index, offset in enumerate(range(0, len(rows), part_row_count))
+    ]
+
+
+def list_host_parts(host: Host, vector_count: int) -> list[Part]:
+    """Returns this worker's share. The load generators send none of the logged queries."""
+    log_size = max(MIN_LOGGED_QUERY_COUNT, vector_count // ROWS_PER_LOGGED_QUERY)
+    log_rows = range(UNSEEN_QUERY_COUNT, UNSEEN_QUERY_COUNT + log_size)
+    parts = [
+        *list_parts(get_input_prefix(vector_count), "items", range(vector_count), PART_ROW_COUNT),
+        *list_parts(get_query_log_prefix(vector_count), "queries", log_rows, LOG_PART_ROW_COUNT),
+    ]
+    return parts[host.workers.index(host.name) :: len(host.workers)]
+
+
+def upload_part(host: Host, part: Part) -> bytes:
+    path = host.directory / part.key.replace("/", "-")
+    contents = generate_rows(host, path, part.kind, part.rows.start, len(part.rows))
+    path.unlink()
+    store.write_object(host, part.key, contents)
+    return contents
+
+
+def process_parts(host: Host, parts: list[Part]) -> NeighborKeys:
+    """Generates and uploads `parts`, and searches those of the input."""
     queries = parse_matrix(generate_unseen_queries(host).read_bytes())[:SCORED_QUERY_COUNT]
     neighbors = np.full((len(queries), NEIGHBOR_COUNT), MISSING_KEY)
     # At first every row is a candidate.
     block_row_count = NEIGHBOR_COUNT
-    for first_row in first_rows:
-        path = host.directory / f"part-{first_row // PART_ROW_COUNT:05}.fbin"
-        row_count = min(PART_ROW_COUNT, vector_count - first_row)
-        contents = generate_rows(host, path, "items", first_row, row_count)
-        path.unlink()
-        store.write_object(host, f"{get_input_prefix(vector_count)}/{path.name}", contents)
-        vectors = parse_matrix(contents)
+    for part in parts:
+        vectors = parse_matrix(upload_part(host, part))
         offset = 0
-        while offset < row_count:
+        while part.kind == "items" and offset < len(vectors):
             block = vectors[offset : offset + block_row_count]
             for first_query in range(0, len(queries), BLOCK_QUERY_COUNT):
                 rows = slice(first_query, first_query + BLOCK_QUERY_COUNT)
                 distances = -queries[rows] @ block.T
-                neighbors[rows] = add_neighbors(neighbors[rows], distances, first_row + offset)
+                neighbors[rows] = add_neighbors(neighbors[rows], distances, part.rows[offset])
             offset += block_row_count
             block_row_count = min(2 * block_row_count, MAX_BLOCK_ROW_COUNT)
     return neighbors
 
 
-def count_logged_queries(vector_count: int) -> int:
-    return max(MIN_LOGGED_QUERY_COUNT, vector_count // ROWS_PER_LOGGED_QUERY)
-
-
-def upload_log_part(host: Host, vector_count: int, first_row: int) -> None:
-    """The load generators send none of the logged queries."""
-    path = host.directory / f"log-{first_row // LOG_PART_ROW_COUNT:05}.fbin"
-    row_count = min(LOG_PART_ROW_COUNT, count_logged_queries(vector_count) - first_row)
-    contents = generate_rows(host, path, "queries", UNSEEN_QUERY_COUNT + first_row, row_count)
-    path.unlink()
-    store.write_object(host, f"{get_query_log_prefix(vector_count)}/{path.name}", contents)
-
-
 def generate_input(host: Host, options: argparse.Namespace) -> None:
     """On the workers: upload a share of the input, its exact neighbors and the query log."""
-    host_index = host.workers.index(host.name)
-    first_rows = range(0, options.vectors, PART_ROW_COUNT)[host_index :: len(host.workers)]
+    parts = list_host_parts(host, options.vectors)
     generate_unseen_queries(host)
     process_count = len(os.sched_getaffinity(0))
     with ProcessPoolExecutor(process_count) as executor:
         results = executor.map(
-            functools.partial(process_parts, host, options.vectors),
-            (first_rows[index::process_count] for index in range(process_count)),
+            functools.partial(process_parts, host),
+            (parts[index::process_count] for index in range(process_count)),
         )
         neighbors = functools.reduce(merge_neighbors, results)
-        log_rows = range(0, count_logged_queries(options.vectors), LOG_PART_ROW_COUNT)
-        upload_part = functools.partial(upload_log_part, host, options.vectors)
-        # The first hosts have the most parts of the input.
-        list(
-            executor.map(
-                upload_part, log_rows[len(host.workers) - 1 - host_index :: len(host.workers)]
-            )
-        )
-    store.write_object(host, f"neighbors-{options.vectors}/{host_index}", neighbors.tobytes())
+    key = f"neighbors-{options.vectors}/{host.workers.index(host.name)}"
+    store.write_object(host, key, neighbors.tobytes())
+
+
+def restore_input(host: Host, options: argparse.Namespace) -> None:
+    """On the workers, after a store host was replaced: upload the missing files again."""
+    for part in list_host_parts(host, options.vectors):
+        if not store.has_object(host, part.key):
+            upload_part(host, part)
 
 
 def merge_ground_truth(host: Host, options: argparse.Namespace) -> None:

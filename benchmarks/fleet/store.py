@@ -17,6 +17,8 @@ from .host import Host, wait_for_listener, wait_until
 BUCKET = "flashvec"
 ACCESS_KEY = SECRET_KEY = "benchmark"
 SERVER_PORT, BUCKET_PORT, GATEWAY_PORT = 5331, 5332, 5333
+# Of the objects that the benchmark writes, so that a build accepts a restored input.
+MODIFICATION_TIME = "Thu, 01 Jan 2026 00:00:00 GMT"
 NGINX_CONFIG = """
 daemon off;
 user {{user}};
@@ -100,7 +102,8 @@ def has_object(host: Host, key: str) -> bool:
 
 
 def write_object(host: Host, key: str, contents: bytes) -> None:
-    request = urllib.request.Request(get_url(host, key), contents, method="PUT")
+    headers = {"Date": MODIFICATION_TIME}
+    request = urllib.request.Request(get_url(host, key), contents, headers, method="PUT")
     urllib.request.urlopen(request).close()
 
 
