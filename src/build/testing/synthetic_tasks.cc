@@ -308,7 +308,7 @@ class SyntheticTasks::Attempt {
         // Their sample does not grow with the index.
         ScatterBytes(kind, 0, 1, 1e7 * row_count / layout_.vector_count());
       } else if (kind == pb::BLOB_QUERY_SUBSETS || kind == pb::BLOB_ROUTED_SUBSETS ||
-                 kind == pb::BLOB_COPY_DEMANDS) {
+                 kind == pb::BLOB_COPY_DEMANDS || kind == pb::BLOB_QUERY_MEASUREMENTS) {
         ScatterBytes(kind, 0, UINT32_MAX, bytes);
       } else {
         RETURN_IF_ERROR(context_.ForEachKey([&](uint32_t partition) {
