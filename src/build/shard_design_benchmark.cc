@@ -115,8 +115,8 @@ double SimulateGoodput(const TasksByQuery& tasks, uint32_t node_count, double sa
 }
 
 // Runs `plan` until every task of its first scan step has its lists.
-absl::Status SelectLists(const Codec& codec, float redundancy_penalty,
-                         IndexSource& source, QueryPlan& plan) {
+absl::Status SelectLists(const Codec& codec, float redundancy_penalty, IndexSource& source,
+                         QueryPlan& plan) {
   for (;; plan.Advance()) {
     const bool is_scan = plan.step() == QueryPlan::Step::kScanLists;
     for (ShardTask* task : plan.tasks()) {

@@ -134,8 +134,9 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
   manifest.set_home_table(cut.home_table());
   ASSIGN_OR_RETURN(const double skipped_share, ChooseSkippedShare(history));
   manifest.set_home_skipped_share(skipped_share);
-  // The queries that need several shards are the hard ones, and one more shard costs them little.
-  manifest.set_max_skipped_share(skipped_share / 3);
+  // This share is of all candidate groups, most of which have no list that the query reads, and
+  // other copies of whose rows are often in lists that it does read; see journal/shard-fan-out.md.
+  manifest.set_max_skipped_share(2 * skipped_share);
   manifest.set_home_group_count(
       std::max(kMinHomeGroupCount, history.spec().promise().max_k() / kResultsPerHomeGroup));
   if (manifest.has_id_index()) ChooseIdIndexLocation(history.spec(), manifest);
