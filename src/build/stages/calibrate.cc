@@ -126,13 +126,19 @@ absl::StatusOr<StagePlan> FinishBuild(BuildHistory& history, const pb::Calibrati
 
 absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history) {
   const pb::BuildLayout& layout = history.layout();
-  ASSIGN_OR_RETURN(const pb::VersionManifest draft, AssembleDraftManifest(history));
-  ASSIGN_OR_RETURN(const pb::ObjectRef manifest, history.WritePlanMessage("draft-manifest", draft));
   ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
   ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
   ASSIGN_OR_RETURN(const BlobSpan state_blob, FindStateBlob(history));
   ASSIGN_OR_RETURN(const auto state,
                    ReadState(history.reader(), state_blob, history.spec(), layout));
+  ASSIGN_OR_RETURN(pb::VersionManifest draft, AssembleDraftManifest(history));
+  // The pilot would take skipped shards for a loss of routing, and score more groups until it
+  // asked them all.
+  if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
+    draft.clear_home_skipped_share();
+    draft.clear_max_skipped_share();
+  }
+  ASSIGN_OR_RETURN(const pb::ObjectRef manifest, history.WritePlanMessage("draft-manifest", draft));
 
   StageBuilder stage(history, pb::STAGE_MEASURE);
   const uint32_t end_query = state.first_query() + state.query_count();
