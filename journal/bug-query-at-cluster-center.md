@@ -28,3 +28,21 @@ Queries at 1% of the usual distance from the center, with a seed that did not ch
 **Cost.** Up to about 0.2% of ordinary queries take a second batch. The center of a cluster with under about ten anchors is usually not detected, and is left to the audit.
 
 **Test.** `test_queries_near_the_mean_of_the_rows_reach_the_target`.
+
+## Means of queries on trained embeddings
+
+With [jointly trained lists](joint-training.md), the mean of 20 or 200 `tower` queries reached 0.77 to 0.79 on 100,000 rows, without an error,
+where release 0.4.0 had 0.89 to 0.91. Such a mean read half the lists of an ordinary query. Its ratio is about 0.75 to 0.82, and the log's are
+above 0.9, so the limit of 0.25 hid it.
+
+The bound is now also at least the outer limit of the sample's ratios, just below their minimum. The 0.2% quantile without the limit was not tried:
+it would give 0.2% of ordinary queries several times the lists, which is twice the miss budget.
+
+| Mean of | Before, k = 100 / 1,000 | After | Lists after |
+| --- | --- | --- | --- |
+| 5 | 0.82 / 0.84 | 0.89 / 0.89 | 415 / 636 |
+| 20 | 0.79 / 0.77 | 0.97 / 0.97 | 517 / 1,138 |
+| 200 | 0.77 / 0.79 | 1.00 / 1.00 | 531 / 1,107 |
+
+Each figure is from 100 queries on one build. Means of a few queries are detected only in part, and are left to the audit. On Gaussian data no mean
+missed the target, so `test_means_of_many_queries_count_as_outside_the_sample` checks the detection.

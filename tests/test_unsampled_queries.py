@@ -122,3 +122,24 @@ def test_queries_near_the_mean_of_the_rows_reach_the_target(cluster, tmp_path, o
     for k in (10, 100):
         answers = [result.ids for result in client.search_batch("items", queries, k, timeout=60)]
         assert compute_recall(answers, search_exactly(base, queries, k)[0]) >= TARGET, f"k={k}"
+
+
+def test_means_of_many_queries_count_as_outside_the_sample(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    topics = random.normal(size=(500, 32))
+    rows = topics[random.integers(500, size=38_000)] + random.normal(size=(38_000, 32))
+    rows[30_000:] += random.normal(size=32)
+    base, log, queries = np.split(np.float32(rows), [30_000, 33_000])
+    build_and_delete_input(cluster, tmp_path, base, log, "ip", k_range="100:1000")
+    client, means = cluster.connect(), queries.reshape(100, 50, 32).mean(axis=1)
+    results = client.search_batch("items", means, 100, timeout=60)
+    expected_ids = np.argsort(-means @ base.T)[:, :100]
+    assert compute_recall([result.ids for result in results], expected_ids) >= TARGET
+
+    # The probe model predicts too few lists for such means of trained embeddings.
+    ordinary_results = client.search_batch("items", queries[:100], 100, timeout=60)
+    list_count, ordinary_list_count = (
+        np.median([result.cost.lists_scanned for result in each])
+        for each in (results, ordinary_results)
+    )
+    assert list_count >= 2 * ordinary_list_count

@@ -28,8 +28,8 @@ constexpr double kDistanceQuantile = 0.998;
 // erroneous queries must not disable it, so it is also limited relative to the inner limit.
 constexpr double kOuterRatioToMaximum = 1.05;
 constexpr double kMaxOuterRatioToInner = 5;
-// A query at the center of a cluster is at most half as far from it as from the nearest anchor.
-// Ordinary queries of a high intrinsic dimension never are.
+// A query at the center of a cluster of a low intrinsic dimension is at most half as far from it as
+// from the nearest anchor. The inner limit applies to such queries, and the outer one to others.
 constexpr double kMaxCenterDistanceRatio = 0.25;
 
 // A query is in a missed region if this many nearest ones, including itself, exceed the allowed
@@ -64,17 +64,27 @@ std::vector<double> ComputeHeldOutAnchorDistances(Samples samples,
   return min_distances;
 }
 
+// Returns the inner and the outer limit.
+std::pair<double, double> ComputeLimits(const std::vector<double>& values, double inner_quantile) {
+  const double median = GetQuantile(values, 0.5);
+  const double inner_limit = GetQuantile(values, inner_quantile);
+  return {inner_limit, median + std::min(kOuterRatioToMaximum * (std::ranges::max(values) - median),
+                                         kMaxOuterRatioToInner * (inner_limit - median))};
+}
+
 // A repeated query counts once, since a log may have the mean vector for every new user.
 double FitMinCenterDistanceRatio(Samples samples, const pb::QueryAnchors& anchors) {
-  std::set<double> ratios;
+  std::set<double> negated_ratios;
   std::vector<float> affinities;
   for (const pb::QuerySample* sample : samples) {
     // The vector is already normalized.
     const float distance = ComputeAffinities(anchors, kL2, sample->vector(), affinities);
-    ratios.insert(ComputeCenterDistanceRatio(anchors, kL2, sample->vector(), affinities, distance));
+    negated_ratios.insert(
+        -ComputeCenterDistanceRatio(anchors, kL2, sample->vector(), affinities, distance));
   }
-  return std::min(kMaxCenterDistanceRatio,
-                  GetQuantile(std::vector(ratios.begin(), ratios.end()), 1 - kDistanceQuantile));
+  const auto [inner_limit, outer_limit] =
+      ComputeLimits({negated_ratios.begin(), negated_ratios.end()}, kDistanceQuantile);
+  return std::max(std::min(kMaxCenterDistanceRatio, -inner_limit), -outer_limit);
 }
 
 // Omits the samples whose index modulo kFoldCount is `held_out_fold`.
@@ -151,14 +161,6 @@ std::vector<const pb::QuerySample*> SelectCoveredSamples(Samples samples,
     if (region_recalls[i] >= min_recall) covered.push_back(samples[indices[i]]);
   }
   return covered;
-}
-
-// Returns the inner and the outer limit.
-std::pair<double, double> ComputeLimits(const std::vector<double>& values, double inner_quantile) {
-  const double median = GetQuantile(values, 0.5);
-  const double inner_limit = GetQuantile(values, inner_quantile);
-  return {inner_limit, median + std::min(kOuterRatioToMaximum * (std::ranges::max(values) - median),
-                                         kMaxOuterRatioToInner * (inner_limit - median))};
 }
 
 }  // namespace
