@@ -252,6 +252,30 @@ TEST_F(BuildTest, UnreachableTargetIsRetriedWithMorePrecision) {
   EXPECT_EQ(ReadPrimaryIds(build.manifest), MakeRowIndices(1'000));
 }
 
+TEST_F(BuildTest, CodesThatAreTooCoarseOnlyForExclusionsGetAPreciseTier) {
+  pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(2'000, 32));
+  spec.set_encoding(kResidualEncoding);
+  spec.mutable_promise()->set_min_k(10);
+  spec.mutable_promise()->set_max_excluded_ids(300);
+  pb::BuildSpec coarse_spec = spec;
+  coarse_spec.set_bits_per_dimension(5);
+  pb::TaskResult coarse_codec;
+  const auto keep_codec = [&](const StagePlan& plan, StageResults& results) {
+    if (plan.name == "train") coarse_codec = results[0];
+  };
+  ASSERT_THAT(Build(coarse_spec, {.on_stage_complete = keep_codec}),
+              IsError(StatusCode::kOutOfRange, "excluded ids"));
+  const auto replace_codec = [&](const StagePlan& plan, StageResults& results) {
+    if (plan.name == "train") results[0] = coarse_codec;
+  };
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec, {.on_stage_complete = replace_codec}));
+  EXPECT_THAT(build.stages, testing::Not(HasStage("raise-precision")));
+  EXPECT_TRUE(build.manifest.probe_model().has_tier_limits());
+  ASSERT_OK_AND_ASSIGN(const LocalBuild recalibrated,
+                       Build(MakeRecalibrationSpec(build, MakeGaussianMatrix(600, 32, 2))));
+  EXPECT_TRUE(recalibrated.manifest.probe_model().has_tier_limits());
+}
+
 TEST_F(BuildTest, RecalibrationSharesTheListsOfItsBase) {
   const pb::BuildSpec base_spec = MakeSpec(kCosine, MakeGaussianMatrix(2'000, 8));
   ASSERT_OK_AND_ASSIGN(const LocalBuild base, Build(base_spec));

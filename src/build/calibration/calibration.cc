@@ -451,6 +451,13 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
     next.set_has_extended_curves(true);
     return next;
   }
+  if (absl::IsOutOfRange(round.status()) && attempt.may_add_precise_tier &&
+      state.round() != pb::CALIBRATION_ROUND_FIT && !state.model().has_tier_limits()) {
+    next = state;
+    AddPreciseTier(next);
+    EnterRound(pb::CALIBRATION_ROUND_EXCLUSIONS, next);
+    return next;
+  }
   RETURN_IF_ERROR(round.status());
   EnterRound(*round, next);
   return next;

@@ -73,6 +73,9 @@ struct CalibrationAttempt {
   bool is_last = false;
   // OUT_OF_RANGE leads to codes with more bits, in this build or in a rebuild that follows it.
   bool can_add_bits = true;
+  // The precise lists are raw. If the codes are too coarse only for exclusions or filters, those
+  // requests move to a precise tier instead of causing OUT_OF_RANGE.
+  bool may_add_precise_tier = false;
   // See DriftCorrection.missed_request.
   pb::ExclusionLimit missed_request;
   // See DriftCorrection.queries_below_range.

@@ -26,4 +26,12 @@ void MoveToPreciseTier(uint32_t k, pb::ProbeModel& model) {
   }
 }
 
+void AddPreciseTier(pb::CalibrationState& state) {
+  pb::ProbeModel& model = *state.mutable_model();
+  model.mutable_tier_limits();
+  model.clear_filter_knots();
+  for (pb::ProbeKnot& knot : *model.mutable_knots()) knot.clear_exclusions();
+  state.clear_gate_retry_count();
+}
+
 }  // namespace flashvec

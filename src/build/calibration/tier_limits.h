@@ -15,4 +15,7 @@ bool MayLeaveCompactTier(const pb::CalibrationState& state, uint32_t k);
 // counts of that knot, which only requests with a filter then use.
 void MoveToPreciseTier(uint32_t k, pb::ProbeModel& model);
 
+// Gives a fitted model `tier_limits`, and discards the results of the rounds after the fit.
+void AddPreciseTier(pb::CalibrationState& state);
+
 }  // namespace flashvec

@@ -101,6 +101,21 @@ absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {
          history.CountStages(pb::STAGE_RAISE_PRECISION) < kMaxPrecisionStep;
 }
 
+// A precise tier replaces a repeat with more bits, and a recalibration keeps such a tier.
+absl::StatusOr<bool> MayAddPreciseTier(BuildHistory& history) {
+  if (history.spec().has_base_manifest()) {
+    ASSIGN_OR_RETURN(const auto base,
+                     ReadManifest(history.store(), history.spec().base_manifest()));
+    return base.probe_model().has_tier_limits();
+  }
+  // A correction has been started for requests that need more bits.
+  if (history.spec().has_correction()) return false;
+  ASSIGN_OR_RETURN(const pb::Blob blob, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(const auto codec, history.reader().ReadMessage<pb::Codec>(blob));
+  if (codec.precise_list_encoding() != kRawEncoding) return false;
+  return CanRaisePrecision(history);
+}
+
 absl::Status SetQuerySample(BuildHistory& history, pb::VersionManifest& manifest) {
   manifest.clear_query_sample();
   if (history.layout().query_source() == pb::QUERY_SOURCE_BASE_VECTORS) return absl::OkStatus();
@@ -188,7 +203,9 @@ absl::StatusOr<StagePlan> PlanCalibrateStage(BuildHistory& history) {
   StageBuilder stage(history, pb::STAGE_CALIBRATE);
   ASSIGN_OR_RETURN(const bool can_skip_less, CanSkipLess(history, /*pending_failure_count=*/1));
   ASSIGN_OR_RETURN(const bool can_raise_precision, CanRaisePrecision(history));
+  ASSIGN_OR_RETURN(const bool may_add_precise_tier, MayAddPreciseTier(history));
   pb::TaskInput& task = stage.AddTask(pb::TASK_CALIBRATE);
+  task.set_may_add_precise_tier(may_add_precise_tier && !can_skip_less);
   task.set_is_last_calibration_attempt(!can_skip_less && !can_raise_precision);
   AddBlobs(state_blob, task);
   AddBlobs(measure->blobs.Find(pb::BLOB_RECALL_SAMPLES), task);

@@ -11,7 +11,9 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
     std::span<const pb::CalibrationSamples> blocks) {
   const pb::BuildSpec& spec = context.spec();
   const bool is_last = context.input().is_last_calibration_attempt();
-  CalibrationAttempt attempt{.is_last = is_last, .can_add_bits = !is_last};
+  CalibrationAttempt attempt{.is_last = is_last,
+                             .can_add_bits = !is_last,
+                             .may_add_precise_tier = context.input().may_add_precise_tier()};
   if (!spec.has_correction() || state.round() != pb::CALIBRATION_ROUND_GATE) {
     return FinishCalibrationRound(state, blocks, attempt);
   }
