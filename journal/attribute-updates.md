@@ -52,8 +52,10 @@ nodes need no new field: they are told that no update matches. The choice depend
 the cache holds rows of the build, so answers stay deterministic.
 
 My first limit assumed that a filter for 10% saves one query's lists by its value lists. With 26% of the rows updated it gave them
-up and read 1,996 lists instead of 277, so the saving is six. I also meant to look up rows only on the drives, until a test
-with three nodes showed that a default build often leaves the id index in the store.
+up and read 1,996 lists instead of 277, so the saving is six.
+
+Some builds leave the id index in the store. I allowed lookups there too, at a higher price, but one update then failed every selective filter that
+it met during an outage of the store. A scan as the fallback would give other ids for the same revision. Such versions now always scan.
 
 [docs/filters.md](../docs/filters.md#measurements) has the figures. The roofline of a warm query is its lists plus one distance for each
 matching update. That is linear in the updates, which is why the limit exists; cells like those of written rows would remove it.

@@ -47,7 +47,8 @@ def generate_selective_filter(generator, depth=0):
 
 @pytest.fixture(scope="module")
 def dataset(tmp_path_factory):
-    return generate_dataset(tmp_path_factory.mktemp("data"), ROW_COUNT + 1000, query_count=30)
+    directory = tmp_path_factory.mktemp("data")
+    return generate_dataset(directory, ROW_COUNT + 1000, dimension=64, query_count=30)
 
 
 @pytest.fixture(scope="module")
@@ -124,6 +125,24 @@ def test_attributes_share_value_lists_if_flash_has_no_room(cluster, dataset, reg
     cluster.run("rebuild", "wide")
     index.revision = index.client.get_revision("wide")
     check_selective_filters(index, dataset.queries, seed=7)
+
+
+def test_filter_on_an_updated_attribute_needs_no_store(cluster, regions, tmp_path):
+    # At this dimension, the id index alone would exceed the flash budget, and stays in the store.
+    dataset = generate_dataset(tmp_path, ROW_COUNT, dimension=32, query_count=30)
+    attributes = generate_attributes(np.random.default_rng(0), regions[:ROW_COUNT])
+    index = WrittenIndex(
+        cluster, "stored", dataset.base, attributes, "ip", queries=dataset.learn_path,
+        k_range=f"{K}:{K}", max_excluded_ids=20, partition_vectors=5000, shards=3, shard_overlap=1,
+    )  # fmt: skip
+    index.update([7], {"price": [5000]})
+    build_directory = cluster.directory / "store/builds/stored"
+    hidden_directory = build_directory.rename(tmp_path / "hidden")
+    try:
+        for conditions in ({"price": 5000}, {"price": {"$gte": 995}}):
+            index.check_answers(dataset.queries, K, filter=conditions)
+    finally:
+        hidden_directory.rename(build_directory)
 
 
 def test_updates_add_no_lists_to_a_selective_filter(cluster, index, dataset):

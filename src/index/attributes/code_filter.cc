@@ -13,6 +13,12 @@
 namespace flashvec {
 namespace {
 
+// Only the first query reads a looked-up row. In RAM, this many cost about as much as the lists of
+// a typical filtered query.
+constexpr double kLookupsPerQuery = 20'000;
+// Reading this many costs about as much.
+constexpr double kMinLookupCount = 128;
+
 struct FilterSize {
   void AddFilter(const v1::Filter& filter, size_t depth) {
     for (const v1::FilterCondition& condition : filter.conditions()) {
@@ -83,19 +89,6 @@ bool AcceptsFrequentValue(const pb::AttributeColumn& column, const ColumnFilter&
          std::ranges::any_of(ValueFrequencies(column).frequent_shares, [&](const auto& entry) {
            return condition.ContainsCode(entry.first);
          });
-}
-
-// The most rows whose lookup is worth it if it saves the lists of `query_count` typical filtered
-// queries. Only the first query reads a row, and the others find it in RAM.
-double CountAffordableLookups(const LookupOptions& options, double query_count) {
-  constexpr double kRowsPerQuery = 20'000;
-  // These take about the reads of one query.
-  constexpr double kMinRowCount = 128;
-  constexpr double kStoreRowsPerQuery = 1000;
-  constexpr double kStoreLatencyInQueries = 4;
-  return std::min(static_cast<double>(options.max_row_count),
-                  options.reads_store ? kStoreRowsPerQuery * (query_count - kStoreLatencyInQueries)
-                                      : kRowsPerQuery * query_count + kMinRowCount);
 }
 
 // An upper bound of the rows of the lists whose updated key meets `condition`.
@@ -266,7 +259,7 @@ double CodeFilter::EstimateRowShare() const {
 
 void CodeFilter::PlanForUpdates(const AttributeColumns& columns,
                                 std::span<const ColumnUpdates> updates, uint64_t revision,
-                                uint64_t row_count, LookupOptions lookups) {
+                                uint64_t row_count, uint64_t max_lookup_count) {
   const auto to_share = [row_count](uint64_t count) {
     return std::min(1.0, static_cast<double>(count) / static_cast<double>(row_count));
   };
@@ -284,7 +277,7 @@ void CodeFilter::PlanForUpdates(const AttributeColumns& columns,
   if (std::ranges::count(shares, 0) < std::ssize(shares)) {
     CodeFilter scanning_filter = *this;
     scanning_filter.ApplyUpdates(columns, updates, revision, shares);
-    scanning_filter.ChooseLookups(columns, matching_counts, lookups);
+    scanning_filter.ChooseLookups(columns, matching_counts, max_lookup_count);
     lookup_condition_indices_ = std::move(scanning_filter.lookup_condition_indices_);
   }
   for (const uint32_t index : lookup_condition_indices_) {
@@ -298,7 +291,8 @@ void CodeFilter::PlanForUpdates(const AttributeColumns& columns,
 // entries. So value lists for an operand of the root save those of several queries if its share is
 // a fraction of that of the access path so far.
 void CodeFilter::ChooseLookups(const AttributeColumns& columns,
-                               std::span<const uint64_t> matching_counts, LookupOptions options) {
+                               std::span<const uint64_t> matching_counts,
+                               uint64_t max_lookup_count) {
   // A filter for this share reads about as much without value lists as any other does with them.
   constexpr double kBreakEvenShare = 0.5;
   std::vector<std::pair<double, std::vector<uint32_t>>> operands;
@@ -318,15 +312,15 @@ void CodeFilter::ChooseLookups(const AttributeColumns& columns,
     });
     uint64_t count = 0;
     for (const uint32_t index : indices) count += matching_counts[index];
-    if (count == 0) continue;
+    if (count == 0 || count > max_lookup_count) continue;
     const double scanned_share = std::min(value_group_share(), kBreakEvenShare);
     for (const uint32_t index : indices) conditions_[index].has_matching_updates = false;
     ChooseAccessPath(columns);
     const double new_share = IsUnsatisfiable() ? share : value_group_share();
     const double saved_query_count =
         new_share < kMaxShareForValueLists ? std::max(0.0, scanned_share / new_share - 1) : 0;
-    if (static_cast<double>(count) <= CountAffordableLookups(options, saved_query_count)) {
-      options.max_row_count -= count;
+    if (static_cast<double>(count) <= kMinLookupCount + kLookupsPerQuery * saved_query_count) {
+      max_lookup_count -= count;
       std::ranges::copy(indices, std::back_inserter(lookup_condition_indices_));
     } else {
       for (const uint32_t index : indices) conditions_[index].has_matching_updates = true;

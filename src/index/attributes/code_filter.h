@@ -62,13 +62,6 @@ struct FilterNode {
   std::vector<FilterNode> children;
 };
 
-// How a query can look up rows by id.
-struct LookupOptions {
-  uint64_t max_row_count = 0;
-  // Whether the first lookup of a row waits for the object store instead of a drive.
-  bool reads_store = false;
-};
-
 // Immutable and thread-safe. The default accepts every row.
 class CodeFilter {
  public:
@@ -86,9 +79,9 @@ class CodeFilter {
   //
   // A row that meets a condition only by an update is in lists that the condition would skip. So
   // either the query skips none, or it looks such rows up by id. The filter chooses the latter
-  // where it costs less; see journal/attribute-updates.md.
+  // where it costs less, for at most `max_lookup_count` rows; see journal/attribute-updates.md.
   void PlanForUpdates(const AttributeColumns& columns, std::span<const ColumnUpdates> updates,
-                      uint64_t revision, uint64_t row_count, LookupOptions lookups);
+                      uint64_t revision, uint64_t row_count, uint64_t max_lookup_count);
   // Repeats that choice from its updated_shares(), with `updates` that may also have later ones.
   // The result only serves to rank and scan lists and to test written rows.
   void ApplyUpdates(const AttributeColumns& columns, std::span<const ColumnUpdates> updates,
@@ -159,7 +152,7 @@ class CodeFilter {
                                            uint32_t condition_index) const;
   // Adds to `lookup_condition_indices_`, given the updates that meet each condition.
   void ChooseLookups(const AttributeColumns& columns, std::span<const uint64_t> matching_counts,
-                     LookupOptions options);
+                     uint64_t max_lookup_count);
 
   std::vector<ColumnFilter> conditions_;
   FilterNode root_;

@@ -255,7 +255,7 @@ void CheckRandomFilter(DrawFunction draw) {
     }
   }
   filter.PlanForUpdates(table.columns, updates, /*revision=*/1, kRowCount,
-                        {.max_row_count = draw(8)});
+                        /*max_lookup_count=*/draw(8));
   CheckEvaluations(table, codec, list, message, filter);
 }
 

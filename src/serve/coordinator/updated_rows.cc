@@ -57,7 +57,6 @@ Task<absl::Status> ReadRows(ShardSearcher& searcher, Query& query, std::span<con
     UpdatedRows& updated = *query.updated_rows;
     updated.rows.push_back(updated.table->AddRow(ids[i], row.vector, row.tuple));
   }
-  if (!scope.data().manifest().id_index().is_on_drives()) co_return absl::OkStatus();
   // Nearly every lookup reads one page.
   v1::SearchCost& cost = *query.response.mutable_cost();
   cost.set_drive_reads(cost.drive_reads() + ids.size());

@@ -38,10 +38,11 @@ absl::StatusOr<std::unique_ptr<const CodeFilter>> PinnedVersion::CompileFilter(
   if (delta != nullptr && request == nullptr) {
     const pb::VersionManifest& manifest = data().manifest();
     const uint64_t row_bytes = sizeof(float) * manifest.dimension() + kLookupOverheadBytes;
-    result.PlanForUpdates(
-        columns, delta->updates, delta->revision, manifest.vector_count(),
-        {.max_row_count = manifest.has_id_index() ? kMaxLookupBytes / row_bytes : 0,
-         .reads_store = !manifest.id_index().is_on_drives()});
+    // A search must not depend on the store.
+    const uint64_t max_lookup_count =
+        manifest.id_index().is_on_drives() ? kMaxLookupBytes / row_bytes : 0;
+    result.PlanForUpdates(columns, delta->updates, delta->revision, manifest.vector_count(),
+                          max_lookup_count);
   } else if (delta != nullptr) {
     if (std::cmp_not_equal(request->updated_shares_size(), result.conditions().size())) {
       return absl::InvalidArgumentError(absl::StrFormat("updated_shares has %d values; expected %d",
