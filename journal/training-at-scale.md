@@ -101,3 +101,32 @@ The short logs kept the index space of 4,000 queries. With stand-ins at 0.3, the
 
 Three replicas of 8 copies already take 1,030 of the 1,150 bytes of the flash budget, so 12 copies are not the default. A residual list now has 8 KiB instead of 12
 if that holds 175 entries. Lists of 4 KiB would be limited by a drive's rate of reads.
+
+## Full builds
+
+The gate's mean lists at k = 1,000 / 3,000 on held-out queries, with `--k-range 1000:3000 --max-excluded-ids 1000`, from one build each on a loaded Zen 5 machine.
+MB is the mean of the two. `rec` and `text` still had an effort limit of 8.
+
+| Data | 0.4.0: lists; MB | Now: lists; MB | Routing MB | CPU µs per vector |
+| --- | --- | --- | --- | --- |
+| `tower` 100,000 | 69 / 123; 1.18 | 88 / 163; 1.03 | 0.2 | 480 against 453 |
+| `tower` 500,000 | 112 / 209; 1.97 | 122 / 230; 1.44 | 0.3 / 0.4 | 463 against 463 |
+| `tower` 1M | | 123 / 240; 1.48 | 0.35 / 0.50 | 669 |
+| The same with `--keep-mean` | | 122 / 237; 1.47 | 0.34 / 0.53 | 740 |
+| `rec` | 96 / 180; 1.13 | 92 / 164; 1.04 | 0.35 / 0.56 | 534 |
+| `text` | 64 / 119; 0.75 | 62 / 115; 0.72 | 0.25 / 0.35 | 436 |
+| `sift`, 2M | 87 / 142 | 82 / 135; 1.34 | 0.50 / 0.67 | 778 against 502 |
+
+The figures of 0.4.0 for `rec` and `text` are those of [joint-training.md](joint-training.md#full-builds). Before the balanced space and these changes `rec` read 88 / 160; which of them lost 2% was not isolated.
+
+### What bounds `rec`
+
+The goal is 0.70 MB. At k = 2,000 the results alone fill 9.3 lists, or 0.08 MB, but a query needs about 104 with exact distances, and the codes and the tail rule add about a fifth.
+The queries that the lists were trained on need about 28% fewer than unseen ones. So even a log without a gap to the traffic would reach only about 0.75 MB with these lists and codes.
+
+## Not done
+
+- Final choices in the last trials would fill the lists to 99% and save a fifth of the CPU; see [joint-training.md](joint-training.md#trained-biases).
+- Starting from the served version.
+- A cosine two-tower model was not built.
+- The result ramps ignore `--k-range`. An index for k up to 100 is trained for thousands of results, so a row at the edge of the data can lack copies.
