@@ -101,7 +101,7 @@ On `tower` 1M, two standard errors left 7.5% and 14.5% in the first two rows, an
 
 - Behind more excluded ids than the calibrated pages, 50% to 94% take a third batch, because the estimate must assume successive pages. Scaling the
   precise lists by the page count ended that only with a margin that read every list of that index, so it was removed.
-- The plain plan has about 4,150 lines, against 3,727 in 0.4.0.
+- The plain plan has about 4,250 lines and 87 constants, against 3,727 and 85 in 0.4.0.
 - Page 2 takes two batches instead of one.
 - Nothing predicts the need for precise lists before the first read. A query whose first batch shows six times the calibrated depth changes to them at once.
 - The tests of depth and density remain. The estimate for the codes overstates the misses of a small k up to four times, so it cannot replace them.

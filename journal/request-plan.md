@@ -41,6 +41,21 @@ by that estimate had 0.004, 0.012, 0.018 and 0.028, and a recall of 0.926, 0.906
 | Precise lists above an estimate of 0.015 | 0.948 | 9.3 |
 | **Up to four times the k as far as 0.035, and precise lists above** | 0.939 | 4.2, median 2.2 |
 
+## Several vectors behind removed rows gave wrong answers
+
+Found by an independent tester (a model). Behind the nearest 500 rows of 32 vectors, each vector has lost only a few rows, so its plan keeps the
+codes. The merged answer is still as dense as that of one vector behind 500 rows. Such requests now scan with errors and apply
+`EstimateCodeMissRate` to the merged rows. If those are displaced and the rate exceeds 0.06, every vector reads the precise lists.
+
+| Recall on 50,000 rows of `tower` | k = 1 | 10 | 32 |
+| --- | --- | --- | --- |
+| Before | 0.75 | 0.84 | 0.85 |
+| A displaced vector is never treated as negligible, which was the first guess at the cause | 0.893 | 0.855 | 0.851 |
+| **Also the estimate for the merged answer** | 0.997 | 0.987 | 0.984 |
+
+Together they raised the bytes of the whole request from 9.1 to 11.2 times a plain query on `rec`, from 9.3 to 10.5 on `text`, and from 7.7 to 8.1 on
+`tower`, at the same recall. The first test is therefore too broad for filters that remove few rows.
+
 ## The whole request
 
 Twelve vectors, 10,000 seen ids and seven conditions at k = 3,000, without the cap; 40 requests. Each row includes the earlier ones.
@@ -62,7 +77,8 @@ that passes a scattered half needs 1.7 times the lists, which gives 3.7 to 5.6. 
 fragmented filter reads at least 40 lists and 1.4 times its budget for every vector.
 
 **CPU.** The profile is flat: a fifth for the group keys, of which 9% are cache misses in the dictionary; 14% for the errors; 12% for the
-filter's summaries; and 7% for its entries. The distances themselves take under 5%.
+filter's summaries; and 7% for its entries. The distances themselves take under 5%. A mean of 16 ms needs a quarter of that time, and so far fewer
+than the roughly 20,000 results that the scans of one request now annotate.
 
 ## Left
 
