@@ -30,9 +30,12 @@ before, and failed 6 queries. It now raises the mean to 2.7% and each delegate t
 delegate spends over 90% of that outside flashvec's own code, in gRPC and the kernel. Calling it half as often would leave a lease
 only 1.5 s after the failure of the other one, so that was not built.
 
+With 100 nodes a delegate reaches 17% to 21% of a core, which every node used before. Spreading that needs a tree of delegates that
+aggregate the grants, which was not built.
+
 **Nodes without a lease** still polled every peer four times a second. When 100 nodes started on two cores, etcd stopped answering,
 and after four minutes only 8 had ever held a lease. A node now makes at most about 50 such calls a second, and one that waits to become a
-member calls only the delegates. That start was not repeated.
+member calls only the delegates. That start was not repeated; on 20 cores, 100 nodes start normally.
 
 ## Checks
 

@@ -397,3 +397,10 @@ workers were upgraded one at a time in the changelog's order, while the command 
 | Drive space ever written | 103 MiB | 103 MiB | |
 | etcd keys | 676 | 1,348 | Two for each build, which expire after a week |
 | Memory of etcd | 83 MiB | 152 MiB | Still growing. Probably its Raft log, which it keeps until 100,000 entries and had not yet compacted |
+
+## A smaller run with delegated leases
+
+One run in namespaces, with seed 3, 125,000 rows and 1,000 queries/s. Its 22 CPUs were shared with other work, at a load average of 80
+to 160. The checker found no wrong answer and no missed change. It failed `availability` in 8 and 11 rounds of the two histories, all
+from 211 s on and mostly with `DEADLINE_EXCEEDED`, and `deadline` for 28 and 2 outcomes. The recorded queries of a round fell from
+over 1,000 to about 200 meanwhile. Whether the machine or the product caused that was not established, so the test still needs idle CPUs.
