@@ -130,3 +130,30 @@ I had expected routing to be the only cause. Under `l2` the codes misranked thes
 and about 160 lists for each query. A version stores a sample of its written ids, so later rebuilds keep checking them.
 The gate acts only if they are missed significantly more often than other rows; otherwise a few written neighbors would raise
 every count by chance.
+
+## With jointly trained lists
+
+Twelve compactions each replaced 10% of 400,000 `tower` rows, in one run. None trained again, and each took 89 to 135 µs for each vector, against 562
+for the build. The goal of a tenth of a build is missed at this size, where the gate alone takes 25 to 50 µs.
+
+| Rows replaced | 0 | 10% | 30% | 60% | 80% | 100% | 120% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Lists for unseen queries | 113 | 127 | 126 | 129 | 135 | 143 | 144 |
+| Among all upserted rows | | 0.905 | 0.904 | 0.901 | 0.904 | 0.907 | 0.907 |
+| Among the latest ones | | 0.905 | 0.911 | 0.912 | 0.920 | 0.928 | 0.929 |
+
+The latest rows end up better served than earlier ones, which suggests that they evict too many copies. That is untested.
+
+The set cover took 24% of a compaction, in a loop that aliasing kept scalar and in cache misses. Fixing both took the `assign` stage from
+45-56 µs to about 23, in runs under different loads.
+
+**A short log.** With geometry, 5% of new rows in an `ip` index of 20,000 caused new training, probably because a cold row gets the copies of
+the hot lists in its direction. Rows now stand in for missing queries, and a query may need up to three times its k. That index then
+keeps its lists. With only 1,000 queries for 400,000 `tower` rows, at four times their k, the run was stopped after three times the CPU time
+of a compaction, while geometry needed 123 lists at a recall of 0.907. Geometry therefore remains beyond a ratio of 3.
+
+## The guards of an export
+
+The row count and the embedding space were compared between versions at different revisions. The older one now gets the writes between
+them. A lookup of every written id would give its exact count, but the row sample gives an interval from one pass over the log, and the guard
+refuses only beyond that interval. The first version failed where the log was trimmed, or where a restore had raised the revision without a log.
