@@ -34,6 +34,14 @@ Six numeric attributes need 9 copies, and `rec` has 8 to give. These options wer
 | An index from a value to its ids | 8 bytes for each entry | One dependent read for each match, in all | 13 times a plain query at 2,000 matches, and no ranges |
 | **A grid of two or three attributes in one copy** | None | 15 or 38 | Built. It has no division by position, so wide ranges cost more |
 
+On a million rows of `tower`, one pair made room for `tags`. The two builds also differ in their range of k:
+
+| Bytes relative to a plain query | Without sharing | `topic` and `brand` share |
+| --- | --- | --- |
+| One rare tag | 118 | 0.2 |
+| One rare `brand` and a `price` range | 1.1 | 2.3 |
+| One `brand` with 10%; `topic` with 10% | 1.9; 3.7 | 3.2; 4.7 |
+
 A list attribute cannot be part of a grid, since each element needs its own entry, but pairs of scalars make room for it. With more than
 about four elements in each row it still gets none. Only the index of ids would fit then.
 
@@ -63,6 +71,12 @@ exact distances and one independent value with 10% of the rows.
 
 Merged copies were worse than none, so they were dropped. Copies would have to be trained at the filter's own depth. One copy needs
 1.6 times the plain bytes for 0.93; the margin of calibration, to 0.95, makes that 2.1.
+
+## Correlated attributes
+
+A `topic` range for 10% reads 2.6 to 5.9 times a plain query, and one `brand` 1.6 to 3.2 times. Their rows are far from most queries, where the
+scores of the lists differ little: on `text`, `topic` reads 642 lists, and its rows fill about 740. Without copies that are trained for distant queries, the
+roofline is near all of a filter's own lists. One independent value on `text` misses 1.5 times by its further batches, which a quarter of the queries take.
 
 ## Not tried
 

@@ -58,4 +58,5 @@ Some builds leave the id index in the store. I allowed lookups there too, at a h
 it met during an outage of the store. A scan as the fallback would give other ids for the same revision. Such versions now always scan.
 
 [docs/filters.md](../docs/filters.md#measurements) has the figures. The roofline of a warm query is its lists plus one distance for each
-matching update. That is linear in the updates, which is why the limit exists; cells like those of written rows would remove it.
+matching update. With 26% of the rows updated, a filter for 10% also finds too few matches in its lists and reads twice as many.
+Written rows once hid such a shortfall, at a recall of 0.70, so those lists are now judged by their own results. The distances are linear in the updates, which is why the limit exists; cells like those of written rows would remove it.
