@@ -113,10 +113,12 @@ MB is the mean of the two. `rec` and `text` still had an effort limit of 8.
 | `tower` 500,000 | 112 / 209; 1.97 | 122 / 230; 1.44 | 0.3 / 0.4 | 463 against 463 |
 | `tower` 1M | | 123 / 240; 1.48 | 0.35 / 0.50 | 669 |
 | The same with `--keep-mean` | | 122 / 237; 1.47 | 0.34 / 0.53 | 740 |
+| `tower` 10M | 954 over that range; 11.7 | 248 / 462; 2.91 | 0.96 / 0.97 | 804 |
 | `rec` | 96 / 180; 1.13 | 92 / 164; 1.04 | 0.35 / 0.56 | 534 |
 | `text` | 64 / 119; 0.75 | 62 / 115; 0.72 | 0.25 / 0.35 | 436 |
 | `sift`, 2M | 87 / 142 | 82 / 135; 1.34 | 0.50 / 0.67 | 778 against 502 |
 
+For k uniform in that range, `tower` 10M reads 2.95 MB. With the balanced space, but before these changes, it read 2.20 / 4.00 MB in lists of 12 KiB.
 The figures of 0.4.0 for `rec` and `text` are those of [joint-training.md](joint-training.md#full-builds). Before the balanced space and these changes `rec` read 88 / 160; which of them lost 2% was not isolated.
 
 ### What bounds `rec`
