@@ -114,12 +114,20 @@ MB is the mean of the two. `rec` and `text` still had an effort limit of 8.
 | `tower` 1M | | 123 / 240; 1.48 | 0.35 / 0.50 | 669 |
 | The same with `--keep-mean` | | 122 / 237; 1.47 | 0.34 / 0.53 | 740 |
 | `tower` 10M | 954 over that range; 11.7 | 248 / 462; 2.91 | 0.96 / 0.97 | 804 |
+| The preset, 10M | 0.48 when served | 50 / 90; 0.57 | 0.28 / 0.39 | 350 |
 | `rec` | 96 / 180; 1.13 | 92 / 164; 1.04 | 0.35 / 0.56 | 534 |
 | `text` | 64 / 119; 0.75 | 62 / 115; 0.72 | 0.25 / 0.35 | 436 |
 | `sift`, 2M | 87 / 142 | 82 / 135; 1.34 | 0.50 / 0.67 | 778 against 502 |
 
 For k uniform in that range, `tower` 10M reads 2.95 MB. With the balanced space, but before these changes, it read 2.20 / 4.00 MB in lists of 12 KiB.
 The figures of 0.4.0 for `rec` and `text` are those of [joint-training.md](joint-training.md#full-builds). Before the balanced space and these changes `rec` read 88 / 160; which of them lost 2% was not isolated.
+
+### The tail rule
+
+**The preset reads more than with 0.4.0,** although the two figures come from different methods. Its mean recall at k = 1,000 is 0.927 and its 1st percentile 0.815,
+so the rule for the hardest 1% of the queries sets the count. The same holds for [`tower` at 40M](tower-fleet.md), which reads 5.9 MB. I tuned on the mean need, which hides that.
+The cause is not isolated. The suspects are the fitted cells, which favor the queries of the log, and the weight of a hard query. On the preset at an emulated 4M rows, trained biases change nothing
+(54.6 against 54.9), and steps of 0.6 lose (58.2).
 
 ### What bounds `rec`
 
