@@ -110,3 +110,19 @@ three copies the process reached 17.2 GiB in the shuffle after `spill` and 18.1 
 about 2 GiB is the profiled build. The planner held a stage's segment references twice while it parsed the summaries. It now
 parses them in batches, and **that change is unmeasured**. Planning one stage took up to 137 s. Two runs filled their 24 GB
 disk at `pack` or just after it, and the outputs of some finished stages were deleted by hand.
+
+## With the id index and twelve trials
+
+The 14 TB for each node above were an error of the benchmark, whose partition graph had other list counts than its shards. It now reports
+1,150 bytes per vector, and `tests/test_scale_benchmark.py` runs it. [building.md](../docs/building.md#cost-and-scale) has two runs from shortly before 95253d47, neither of which ended.
+That of 200 billion filled its 24 GB disk in `verify`. That of 20 billion was stopped while it repeated the training: its profile build, of 300,000 rows
+on 40 nodes, had failed calibration three times and raised the precision. The cause of that is unknown. Its rates come from a machine with four runnable threads for each core.
+
+| Limit at 200 billion | State |
+| --- | --- |
+| Audits read 8.6 PB a day | A rate of 1 GB/s for each version. One audit still delays those of other indexes |
+| A recalibration loaded the router again | Versions share it. Each still has its own manifest of 1.5 GB |
+| Stored rows of six versions take 630 TB | Open |
+| Shards from whole partitions | [Measured](shard-fan-out.md) only on `rec`: 68% on one node instead of 80% |
+| One logged query for 200,000 rows, since `pin` keeps a million | Open, and not measured |
+| A projection with writes | Not done |
