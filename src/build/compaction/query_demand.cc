@@ -134,8 +134,9 @@ class QueryCover {
                                              std::span<const float> prices, float price_level) {
     size_t count = 0;
     candidates_.resize(gains_.size() + 1);
-    for (const Demand& demand : demands)
+    for (const Demand& demand : demands) {
       Prefetch(&routed_.queries[demand.query], sizeof(RoutedQueries::Query));
+    }
     for (size_t i = 0; i < demands.size(); ++i) {
       if (i + 2 < demands.size()) {
         const std::span later_indices(routed_.queries[demands[i + 2].query].list_indices);

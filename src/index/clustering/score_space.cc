@@ -179,8 +179,9 @@ float ScoreSpace::EstimateQueryVariance(const ByteVectors& queries,
 
 void ScoreSpace::ConvertToMeanQuery(float total_weight, std::span<float> sum) const {
   const float factor = is_product_ ? 2 : 1;
-  for (size_t i = 0; i < sum.size(); ++i)
+  for (size_t i = 0; i < sum.size(); ++i) {
     sum[i] = query_center_[i] + sum[i] / total_weight * factor;
+  }
 }
 
 ByteScanner::ByteScanner(const ByteVectors& vectors, std::vector<uint32_t> indices)

@@ -76,8 +76,9 @@ struct CellMoments {
 CellMoments ComputeMoments(const Cells& cells, std::span<const double> weights) {
   std::vector<double> mean(cells.centroids.dimension());
   for (size_t cell = 0; cell < weights.size(); ++cell) {
-    for (size_t i = 0; i < mean.size(); ++i)
+    for (size_t i = 0; i < mean.size(); ++i) {
       mean[i] += weights[cell] * cells.centroids.row(cell)[i];
+    }
   }
   CellMoments moments{.centroid = {mean.begin(), mean.end()}};
   for (size_t cell = 0; cell < weights.size(); ++cell) {
