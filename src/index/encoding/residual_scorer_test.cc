@@ -115,8 +115,10 @@ TEST_P(ResidualScorerTest, MatchesPlainDecoderOnEveryTarget) {
   const auto [metric, dimension, bits] = GetParam();
   const Matrix vectors = MakeAnisotropicVectors(metric, 200, dimension, 1);
   const Matrix query = MakeAnisotropicVectors(metric, 1, dimension, 2);
-  ASSERT_OK_AND_ASSIGN(const Codec codec,
-                       TrainCodec(vectors, {.metric = metric, .bits_per_dimension = bits}));
+  ASSERT_OK_AND_ASSIGN(
+      const Codec codec,
+      TrainCodec(vectors, {.metric = metric, .list_bytes = 1 << 20, .bits_per_dimension = bits}));
+  ASSERT_GE(codec.list_capacity(), vectors.row_count());
   // Covers every tile size.
   for (size_t entry_count = 3; entry_count <= 200; entry_count += 13) {
     // The list starts at an odd address and ends with its allocation.
