@@ -46,9 +46,10 @@ def test_every_k_reaches_the_target_with_many_tied_distances(build_index, option
         assert_promise_holds(measure_recalls(k), k)
 
 
-def test_quantile_holds_with_many_tied_distances(build_index):
-    measure_recalls = build_index(
-        5000, seed=3, k_range="10:300", recall_quantile=0.9, max_excluded_ids=0
-    )
+@pytest.mark.parametrize(
+    "options", [{}, {"max_excluded_ids": 0, "max_flagged_count": 1}], ids=["default", "codes"]
+)
+def test_quantile_holds_with_many_tied_distances(build_index, options):
+    measure_recalls = build_index(5000, seed=3, k_range="10:300", recall_quantile=0.9, **options)
     for k in (10, 14, 18, 19, 24, 100):
         assert np.mean(measure_recalls(k) >= TARGET) >= 0.9, f"k={k}"
