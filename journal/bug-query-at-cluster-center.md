@@ -46,3 +46,11 @@ it would give 0.2% of ordinary queries several times the lists, which is twice t
 
 Each figure is from 100 queries on one build. Means of a few queries are detected only in part, and are left to the audit. On Gaussian data no mean
 missed the target, so `test_means_of_many_queries_count_as_outside_the_sample` checks the detection.
+
+That bound raised a default build's mean bytes at k = 1,000 above 1.5 times those of a narrow one in `test_default_tiers.py`, so it is now 1.3 times
+as far from the median. Means of 2 vectors get 0.88 with either of these:
+
+| Margin | Mean of 5 | Of 20 | Of 200 | Tests |
+| --- | --- | --- | --- | --- |
+| **1.3** | 0.83 / 0.85 | 0.89 / 0.89 | 1.00 / 1.00 | One query with tied distances is flagged, which its test now tolerates |
+| 1.6 | 0.83 / 0.85 | 0.78 / 0.80 | 0.93 / 0.94 | None is flagged |
