@@ -19,6 +19,15 @@ def format_settings(settings):
     return [f"--set={key}={json.dumps(value, default=str)}" for key, value in settings.items()]
 
 
+def is_process_stopped(pid):
+    """Whether no thread runs. A thread finishes its system call before SIGSTOP stops it."""
+    states = set()
+    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.add(path.read_text().rpartition(")")[2].split()[0])
+    return states <= {"T", "Z", "X"}
+
+
 class Cluster:
     """A context manager around `flashvec cluster up` and `down`.
 
@@ -148,7 +157,10 @@ class Cluster:
         wait_until(lambda: not self.is_running(process_name))
 
     def pause(self, process_name):
-        os.kill(self.get_pid(process_name), signal.SIGSTOP)
+        """Returns when every thread has stopped, so that the process changes no further file."""
+        pid = self.get_pid(process_name)
+        os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: is_process_stopped(pid), poll_interval=0.001)
 
     def resume(self, process_name):
         os.kill(self.get_pid(process_name), signal.SIGCONT)
