@@ -15,7 +15,7 @@ A run was 10 s of `bench --rate 1000` and 10 s of `bench --saturate`.
 
 The host was busy in all runs but the first, so the times show neither a cost nor its absence. Refused queries inflate
 the costs per answer; the runs with few of them differ by 1.5% in bytes. Recall was 0.910 to 0.911 throughout. The one
-build of each took 366 and 357 CPU seconds. [The filters' entry](bug-filter-excludes-near-values.md) has their cost.
+build of each took 366 and 357 CPU seconds. [The filters' entry](bugs/filter-excludes-near-values.md) has their cost.
 
 ## On a quiet host
 
@@ -64,7 +64,7 @@ Each cell is MB per query at 2627e21 / now, from one build of each with `--k-ran
 | 50% by topic | 5.83 / 6.09 | 8.04 / 9.61 | 7.75 / 7.25 |
 | 10% by topic | 6.28 / 6.52 | 6.67 / 7.67 | 17.72 / 15.35 |
 
-The unfiltered increase combines [the target for hard queries](bug-hard-queries-below-target.md) with [the bounds of the sample and finer codes](bug-region-absent-from-log.md).
+The unfiltered increase combines [the target for hard queries](bugs/hard-queries-below-target.md) with [the bounds of the sample and finer codes](bugs/region-absent-from-log.md).
 The lowest mean recall of any filter was 0.906, and the largest share below 0.80 was 3%.
 
 Before any correction, 500 negated queries at k = 1,000 had a recall of 0.931, 0.890 and 0.907, and read 56, 36 and 2 MB.
@@ -88,7 +88,7 @@ The machine's speed varied, most within the last run of bf724a5, whose closed lo
 Overload is still refused at a mean of about 4 ms, but **interactive queries beside a batch job missed the service level in five
 measurements of six**; on 20 nodes, c993c23 had missed at most 0.001%. Two corrections contribute:
 
-- [Queries beyond the sample's outer bounds](bug-region-absent-from-log.md). Without a batch job, 20 of 21,000 queries missed 20 ms, and
+- [Queries beyond the sample's outer bounds](bugs/region-absent-from-log.md). Without a batch job, 20 of 21,000 queries missed 20 ms, and
   none at 2627e21. On an idle cluster those 20 read 512 to 4,352 lists in 15 to 86 ms, against 129 to 439 lists in 2 to 7 ms.
-- [Batch queries that use an idle thread](bug-refusals-below-saturation.md). The job raised the interactive mean from 1.5 to 2.6 ms,
+- [Batch queries that use an idle thread](bugs/refusals-below-saturation.md). The job raised the interactive mean from 1.5 to 2.6 ms,
   against 1.4 to 1.8 ms at 2627e21.

@@ -3,7 +3,7 @@
 ## Problem
 
 Four limits sized a version: a quarter of the drives, half of the free space, the free space of unequal nodes, and a
-[fair share for precise lists alone](bug-precise-lists-block-publication.md). The same input gave other lists while a canary was
+[fair share for precise lists alone](bugs/precise-lists-block-publication.md). The same input gave other lists while a canary was
 loaded. No operator could reserve space for an index, or keep one from taking it.
 
 ## Decision

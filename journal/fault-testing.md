@@ -55,7 +55,7 @@ concurrent faults on random processes, and three of them repeatedly deleted all 
 | --- | --- | --- |
 | With TLS, 2 of 397 `bench` runs crashed after printing their result | `OPENSSL_cleanup` freed the thread-local state of gRPC's detached threads as they exited | The process exits without exit handlers: 0 of 1,142 |
 | `AdminClient.publish` hung when the leader was paused | A 24 h timeout on a channel without keepalive pings | Keepalive pings, as in C++ |
-| A raw gRPC query got the undocumented `CANCELLED` after SIGTERM | `grpc::Server::Shutdown` cancels calls that race its GOAWAY frame | Documented, and retried by the Python client; `bench --front-end grpc` does not retry it. The checker accepted it from such calls until [the drain was fixed](bug-sigterm-fails-calls.md) |
+| A raw gRPC query got the undocumented `CANCELLED` after SIGTERM | `grpc::Server::Shutdown` cancels calls that race its GOAWAY frame | Documented, and retried by the Python client; `bench --front-end grpc` does not retry it. The checker accepted it from such calls until [the drain was fixed](bugs/sigterm-fails-calls.md) |
 
 ## On 17 machines
 

@@ -21,10 +21,10 @@ In 0.4.0, `QueryPlan` had two convergence tests and seven detectors of displacem
 | `QueryPlan` | Accepts the answer if their sum is within the promise. Otherwise it reads more lists, then precise lists, and last reports the answer as below the target |
 
 With the late share L, the odds of a miss are L / (1.83 (1 - 2 L)). That follows from misses that fall as the list count to the power
-of -1.5, and from L = 0.5 for lists in random order. It is 1.2 to 1.8 times the misses in [the measured table](bug-filter-excludes-near-values.md).
+of -1.5, and from L = 0.5 for lists in random order. It is 1.2 to 1.8 times the misses in [the measured table](bugs/filter-excludes-near-values.md).
 The estimate for the codes is unchanged, but errors are now computed only for the selected entries.
 
-An answer below the target is refused. [That was once rejected](bug-denied-region.md), because the caller had no alternative. It can now ask for a flagged answer.
+An answer below the target is refused. [That was once rejected](bugs/denied-region.md), because the caller had no alternative. It can now ask for a flagged answer.
 
 ## Measurements
 

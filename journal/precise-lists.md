@@ -1,6 +1,6 @@
 # Which precise lists a build adds
 
-**Problem.** A node refuses an answer whose codes cannot rank it, so a version without fine enough [precise lists](bug-denied-region.md)
+**Problem.** A node refuses an answer whose codes cannot rank it, so a version without fine enough [precise lists](bugs/denied-region.md)
 now fails such requests. In 0.4.0, these cases lacked them although the drives had space:
 
 | Case | Why |

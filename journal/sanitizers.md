@@ -108,7 +108,7 @@ Again only parts of the suite ran, and every test that finished passed.
 
 | Commit | Preset | Tests | Reports |
 | --- | --- | --- | --- |
-| c2d9792, with the drive and HTTP fixes | TSan | The unit tests of `util`, `storage`, `rpc`, `dispatch`, `catalog` without its simulations, `control`, `serve` and `client`; 70 cluster tests of faults, audits, shutdowns and commands | **[A use after free](bug-remove-node-uses-freed-log.md)**, in two controllers |
+| c2d9792, with the drive and HTTP fixes | TSan | The unit tests of `util`, `storage`, `rpc`, `dispatch`, `catalog` without its simulations, `control`, `serve` and `client`; 70 cluster tests of faults, audits, shutdowns and commands | **[A use after free](bugs/remove-node-uses-freed-log.md)**, in two controllers |
 | bf724a5 | ASan, UBSan | The unit tests of `dataset`, `rpc`, `dispatch`, `control`, `serve` and `client`; 123 cluster tests, after which the run of 158 was stopped | 0 |
 | 9f96707 | TSan | 26 cluster tests of node replacement, restores, audits and shutdowns, including the removals above | 0 |
 | a15ce69 | ASan, UBSan | 36 cluster tests of precise lists, restores, compatibility and ambiguous input | 0 |

@@ -11,8 +11,8 @@ from harness.command import ENVIRONMENT
 
 PAGES = sorted(
     page
-    for name in (".", "benchmarks", "docs", "docs/recipes", "journal")
-    for page in (REPOSITORY / name).glob("*.md")
+    for pattern in ("*.md", "benchmarks/*.md", "docs/**/*.md", "journal/**/*.md")
+    for page in REPOSITORY.glob(pattern)
 )
 
 

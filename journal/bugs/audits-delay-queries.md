@@ -1,6 +1,6 @@
 # Audits and builds delayed queries
 
-**Found by** the runs on VMs (a model), whose episodes of misses matched the audits; see [fleet-runs.md](fleet-runs.md). A developer
+**Found by** the runs on VMs (a model), whose episodes of misses matched the audits; see [fleet-runs.md](../fleet-runs.md). A developer
 (a model) reproduced such episodes on one machine, with three one-core nodes, `rec` or 400,000 of its rows, and default settings.
 The VM runs were not repeated.
 

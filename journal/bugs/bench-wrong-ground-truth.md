@@ -10,7 +10,7 @@ misses.
 version were scored.
 
 **Fix.** Only answers of that version are scored, and a run that only another version answers fails. The
-ground truth omits denied ids, also [during a run](bug-bench-denials-during-run.md). A
+ground truth omits denied ids, also [during a run](bench-denials-during-run.md). A
 second tester (a model) showed that a `--groundtruth` file then gave a recall of 1 if its neighbors were
 denied, so a file with fewer than k others is refused.
 

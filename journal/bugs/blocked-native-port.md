@@ -5,7 +5,7 @@
 **Symptom.** Three nodes were added to three, behind a firewall that passed their gRPC port and dropped their native port. All six were
 `ready`, replicas moved to the new ones, and after the next build 394 of 394 queries failed.
 
-**Cause.** [Availability](bug-unreachable-replicas.md) depends on the leader's calls to the gRPC port. Shard requests use the native port.
+**Cause.** [Availability](unreachable-replicas.md) depends on the leader's calls to the gRPC port. Shard requests use the native port.
 The leader cannot test that one, because the documented firewall closes it to controllers.
 
 **Tried and reverted (9bd8bad).** Each node reported its native connections, and a node was unavailable while most others lacked one to it. That fixed this

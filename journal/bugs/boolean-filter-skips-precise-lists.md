@@ -52,7 +52,7 @@ An independent tester (a model) found two faults in this rule:
 ## Value lists left no space for precise lists
 
 On three or more nodes, the value lists of an index with attributes took the flash budget, so it had no precise lists. A build now adds them beyond
-that budget [if the drives have spare space](bug-denied-region.md). With both changes and a new seed, `--k-range 1000:3000 --max-excluded-ids 1000`:
+that budget [if the drives have spare space](denied-region.md). With both changes and a new seed, `--k-range 1000:3000 --max-excluded-ids 1000`:
 
 | Ranks removed | k | `rec`, 3 nodes | MB | `text`, 6 nodes | MB |
 | --- | --- | --- | --- | --- | --- |

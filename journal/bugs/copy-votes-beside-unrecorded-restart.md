@@ -1,6 +1,6 @@
 # A copy of a node voted beside a process that had restarted while etcd was full
 
-**Found by** a developer (a model), while fixing [a related bug](bug-unconditional-claim-with-full-etcd.md).
+**Found by** a developer (a model), while fixing [a related bug](unconditional-claim-with-full-etcd.md).
 
 **Symptom.** One of two nodes restarted while etcd's quota was exhausted, and was then paused. Once etcd had space, a copy started with
 its `node.id`, and `deny` succeeded although the paused process held a lease without that denial.
@@ -20,7 +20,7 @@ named it, the other members must evict it first; with one or two members, change
 registered since etcd lost its data does not serve while etcd is full.
 
 **Remaining.** If etcd also loses its data before the copy starts, the evidence is lost, as is
-[that of any restart that only etcd recorded](../docs/catalog.md#one-vote-for-each-node-id).
+[that of any restart that only etcd recorded](../../docs/catalog.md#one-vote-for-each-node-id).
 
 **Tests.** `test_later_copy_gets_no_vote_beside_an_unrecorded_restart`, and
 `CatalogSimulationTest.NoUnrecordedProcessServesWithoutAnAcknowledgedChange`, which also finds the bug when the key is deleted.

@@ -6,7 +6,7 @@ Open. Found by an independent tester of recall fixes (a model).
 ordinary queries at k = 5, with 0.99. After the correction, k = 5 got `INVALID_ARGUMENT` in 4 of 7 runs. Before 809b4c9, it did in 1 of 6.
 Without the requests at k = 1, it was answered.
 
-**Cause.** `MissesMeanBelowRange` pools every [k below the range](bug-k-below-range.md), and `DriftCorrection.queries_below_range` drops each request's k.
+**Cause.** `MissesMeanBelowRange` pools every [k below the range](k-below-range.md), and `DriftCorrection.queries_below_range` drops each request's k.
 `FindMaxRefusedK` therefore tests the hard queries at larger values of k, which they never request, and a shortfall at k = 3 refuses every k up to 9.
 The gate's whole sample is tested in the same way, which would explain the refusal before 809b4c9.
 

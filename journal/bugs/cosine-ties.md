@@ -9,7 +9,7 @@ Multi-hot vectors and scaled copies failed too.
 rounding error, so true ties at the k-th distance were misses.
 
 **Fix.** An exact cosine distance is rounded to 20 significant bits. All three data sets now build.
-[One definition of a tie](distance-ties.md) for all metrics later replaced the rounding.
+[One definition of a tie](../distance-ties.md) for all metrics later replaced the rounding.
 
 **Cost.** Cosine distances within about one part in a million can count as a tie.
 

@@ -15,7 +15,7 @@ the gate with 5% of its log at 0.37.
 ## Fix
 
 - The gate applies a binomial test to fewer than 20 queries, and the codes are sized for regions outside the log too.
-- A query that denials displace beyond its calibration is [repeated](bug-successive-pages.md) until it converges.
+- A query that denials displace beyond its calibration is [repeated](successive-pages.md) until it converges.
 - The repetitions derive each entry's standard error from its list's field table and its factors, and weight the copies by it.
   The prediction is within 25% for all metrics and 2 to 10 bits.
 - The codes' miss rate is about 0.4 x error x density of distances / k. It sets how far the query must converge, and the
@@ -72,17 +72,17 @@ and 62.1 instead of 62.5 on 500,000 rows of `rec` with three nodes. A query that
 **Fleets.** A build first added them only if every node kept room for the whole version within 1,150 bytes per vector in total, which excluded fleets of over 3 or 4 nodes.
 It now also adds them if three replicas fit. Behind 3,000 of 12,000 Gaussian rows, denied or filtered, k = 10 rose from 0.77-0.78 to 0.96-0.97 on 6 and on 9 nodes.
 The space of a version is unchanged, so the overlap pays: three replicas of them take 330 bytes per vector at 64 dimensions, and 660 at 128.
-In [the shard design's measurements](shard-scheme.md), 380 bytes less cost 40 nodes 28% of their goodput. This change's own goodput was not measured.
+In [the shard design's measurements](../shard-scheme.md), 380 bytes less cost 40 nodes 28% of their goodput. This change's own goodput was not measured.
 
 An independent tester (a model) found two regressions of that change:
 
 - On 5 nodes, a version fell from 5 replicas to 2. Leftover nodes add replicas, so the shards need more than three copies. Precise lists
   now exceed the budgets of flash and RAM rather than remove a replica, and are also added beyond them where value lists fill the budget.
 - With three indexes on small drives, every daily publication was refused from the sixth on. A standby version cannot give up precise lists as it can
-  [optional replicas](bug-optional-replicas-block-publication.md). A sharded version now gets them only if half of its drive space holds it and its budget.
+  [optional replicas](optional-replicas-block-publication.md). A sharded version now gets them only if half of its drive space holds it and its budget.
   A fleet of exactly four times the budget therefore has none.
 
-More indexes still filled the drives, until their space was [derived from all indexes](bug-precise-lists-block-publication.md).
+More indexes still filled the drives, until their space was [derived from all indexes](precise-lists-block-publication.md).
 
 A summary's `list_bytes` adds up overlapping shards, so it approaches 1,150 / 2 bytes per vector with two replicas although one copy is sized for 383.
 

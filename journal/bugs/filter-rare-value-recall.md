@@ -9,7 +9,7 @@ for 1% got 0.76 to 0.86.
 others. The query stopped as soon as it had k ids. The manual also gave 0.1% as the rarest sampled share, which is higher
 if the smallest k is over 312.
 
-**Fix.** The [check of the late share](bug-filter-excludes-near-values.md). Its strict limit applies if the results lie deeper
+**Fix.** The [check of the late share](filter-excludes-near-values.md). Its strict limit applies if the results lie deeper
 than any that calibration saw, or if the scan finds under 65% of the estimated entries in their lists. The target thus no
 longer depends on the sampled shares, and the manual states those.
 

@@ -8,7 +8,7 @@
 **Cause.** No round of calibration combines the two, and the product of their predictions was too low.
 
 **Fix.** With more than k / 4 excluded or denied results, the strict limit of the
-[late share](bug-filter-excludes-near-values.md) applies. Excluded ids count toward that share too: they are usually earlier
+[late share](filter-excludes-near-values.md) applies. Excluded ids count toward that share too: they are usually earlier
 pages, and the rows that those missed are among the k nearest that remain.
 
 **Cost.** Such a query may read further batches. Its bytes were not measured.

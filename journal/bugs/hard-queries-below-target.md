@@ -16,6 +16,6 @@ One allowance remains, for a calibration that can neither add bits nor skip fewe
 within 1.645 standard errors, if more lists would not raise its recall. Otherwise three misses among 20 queries at k = 1 would refuse a
 healthy recalibration.
 
-**Cost.** 0% to 2% more lists on 150,000 generated rows. See [the totals](cost-of-corrections.md).
+**Cost.** 0% to 2% more lists on 150,000 generated rows. See [the totals](../cost-of-corrections.md).
 
 **Tests.** `RecallRequirementsTest`, `RaisesTheProbeKUntilTheMeanWithExclusionsReachesTheTarget`, `NamesAHardFifthThatIsSlightlyBelowTheTarget`.

@@ -13,6 +13,6 @@ field count. Any text was a header, even with no row after it.
 Comments are skipped before parsing. A single line without rows must be an id name or `--id-column`.
 
 **Cost.** A filtered frame with one column `item_id` now needs `--id-column`: only the name tells it from
-`seller_id`. The header `0` has [its own file](bug-pandas-header-zero.md).
+`seller_id`. The header `0` has [its own file](pandas-header-zero.md).
 
 **Test.** `IdListTest`, and `test_id_lists_as_text_csv_and_parquet` in `tests/test_input.py`.

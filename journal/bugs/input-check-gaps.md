@@ -14,5 +14,5 @@
 A second tester (a model) found two side effects, both corrected and tested in `tests/test_input.py`: a part with only
 null embeddings was taken for metadata, and `search` took metadata with any list of numbers for queries.
 
-Their other finds have their own files: [partition types](bug-partition-type-changes.md),
-[appended jobs](bug-temporary-parts-omitted.md) and [keys with gaps](bug-complete-exports-refused.md).
+Their other finds have their own files: [partition types](partition-type-changes.md),
+[appended jobs](temporary-parts-omitted.md) and [keys with gaps](complete-exports-refused.md).

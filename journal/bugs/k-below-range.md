@@ -32,7 +32,7 @@ are refused under each metric. A topic that only lacked lists is still answered:
 
 **Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. Such a correction
 adds no refusal if all requests below the range together reach the target on average. Otherwise it
-[can also refuse a k whose own requests reach it](bug-correction-refuses-healthy-k.md). Under about 5% of the traffic, the refusal can take a further correction.
+[can also refuse a k whose own requests reach it](correction-refuses-healthy-k.md). Under about 5% of the traffic, the refusal can take a further correction.
 The limits of exclusions are still measured on all queries.
 
 **Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,

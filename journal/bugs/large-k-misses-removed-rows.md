@@ -4,7 +4,7 @@
 
 **Symptom.** At k = 3,000, a range that rejects the nearest 3,000 rows and 10% of the others leaves 2% to 9% of the queries below 0.80. They read no further batch.
 
-**Cause.** A scan [counted its rejected rows](bug-boolean-filter-skips-precise-lists.md) only if they exceeded its overall share, which those same rows had raised.
+**Cause.** A scan [counted its rejected rows](boolean-filter-skips-precise-lists.md) only if they exceeded its overall share, which those same rows had raised.
 And only 40 results determined the match rate, whose standard error then hid a displacement of 0.7 k.
 
 **Fix.** The expected share comes from the entries beyond the results, and the match rate from at least a sixteenth of the results.

@@ -11,7 +11,7 @@ shards read the lists up to a score, which is estimated from the home's lists an
 keep their cap, and so their ids.
 
 The model's count then never fell, but `lists_scanned` could, for two reasons. Deferred shards read up to a score. And a query
-that [checks its own results](bug-successive-pages.md) may need one doubling less at a larger k. Both were removed on trial, with six shards of `text`
+that [checks its own results](successive-pages.md) may need one doubling less at a larger k. Both were removed on trial, with six shards of `text`
 and k from 1,000 to 3,000 in steps of 40:
 
 | Variant | Real queries whose count falls, of 60 | Random ones | Largest fall |
@@ -32,7 +32,7 @@ With 200,000 rows of `text`, and 60 random and 60 negated queries:
 | 1,000 to 3,000, six shards | 34 | 56% | 0 | None |
 | 1 to 300, one shard | 64 | 98% | 3 | 38% |
 
-**Open.** Those three change to the [precise lists](bug-denied-region.md) a step earlier at the larger k. A query near a bound of the sample can also
+**Open.** Those three change to the [precise lists](denied-region.md) a step earlier at the larger k. A query near a bound of the sample can also
 cross it as k grows, and deferred shards still read up to a score.
 
 **Tests.** `tests/test_list_counts.py`, `OutlierFactorTest.TheProbeKNeverFallsAsKGrows`, and an expected failure in `tests/test_known_issues_queries.py`.

@@ -8,7 +8,7 @@
 spans many ranks, and equal distances are ordered by id. Exact distances that are rounded once to float32
 give 0.58 at that ratio, and 0.95 at 1e6.
 
-**Fix.** Such queries are [refused](distance-ties.md). Omitting the constant term changes every `l2` kernel, the scores that stored probe models were fitted to, and the
+**Fix.** Such queries are [refused](../distance-ties.md). Omitting the constant term changes every `l2` kernel, the scores that stored probe models were fitted to, and the
 distances that nodes exchange with 0.3.0. The returned float32 distances would still be equal.
 
 **Test.** `tests/test_distance_resolution.py`.

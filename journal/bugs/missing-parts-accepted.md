@@ -11,7 +11,7 @@ numbers were missing.
 **Fix.** A month or day has two digits and is not 0. Two adjacent numbers make a series, however sparse. Names
 of Hadoop, Spark and Hive must start at 0, and other counters of five or more digits at 0 or 1.
 
-**Cost.** Sparse [keys after an unknown word](bug-complete-exports-refused.md), and a series from `part-00001`, now need
-`_SUCCESS` or `--allow-incomplete-export`. A [missing last part](bug-missing-last-part.md) needs other evidence.
+**Cost.** Sparse [keys after an unknown word](complete-exports-refused.md), and a series from `part-00001`, now need
+`_SUCCESS` or `--allow-incomplete-export`. A [missing last part](missing-last-part.md) needs other evidence.
 
 **Test.** `ExportChecksTest.RefusesIncompleteExports`; `tests/test_known_issues_input.py` shows what remains.

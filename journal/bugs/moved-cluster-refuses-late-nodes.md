@@ -8,7 +8,7 @@ starts after the controller has restored the catalog stays out, and changes are 
 **Cause.** Since cb60711 the cluster record names each member's process. It does not show their shutdown, because
 the controller stopped too. Half of the nodes restore that record, but a process on another host needs a majority.
 
-**Fix.** A node records its shutdown in its state directory, so its successor [takes the vote](bug-replaced-node-serves.md)
+**Fix.** A node records its shutdown in its state directory, so its successor [takes the vote](replaced-node-serves.md)
 on any host and in any order. After a crash the nodes serve without a vote.
 
 **Cost.** Changes then need `remove-node --force`, because the old hosts may only be cut off.

@@ -4,7 +4,7 @@
 
 **How it showed.** A node that was cut off from etcd and its peers refused every query once the controller had restarted.
 
-**Cause.** [An earlier fix](bug-restored-backup-commands-nodes.md) made nodes learn a term only from etcd or a peer.
+**Cause.** [An earlier fix](restored-backup-commands-nodes.md) made nodes learn a term only from etcd or a peer.
 
 **Fix.** The leader names the node processes that have saved its term, and a node accepts the term if its own etcd has
 shown one of them. The leader of a restored copy can name only the copy's processes.

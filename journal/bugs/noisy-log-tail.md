@@ -1,6 +1,6 @@
 # Queries without the noise of their log broke the 1% rule
 
-Found while testing [the bounds of the sample](bug-region-absent-from-log.md), by a model.
+Found while testing [the bounds of the sample](region-absent-from-log.md), by a model.
 
 **Symptom.** After a build with a log that had 85% noise, 3.9% of the queries without it were below 0.80 at k = 1,000.
 

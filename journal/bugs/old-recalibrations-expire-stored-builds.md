@@ -4,7 +4,7 @@
 
 **How it showed.** After the upgrade, the next stored build deleted a `--no-publish` build, while two replaced recalibrations stayed.
 
-**Cause.** [Retention](bug-recalibrations-expire-stored-builds.md) identifies an input by `registration_change_count`. Release 0.3.0 gave each
+**Cause.** [Retention](recalibrations-expire-stored-builds.md) identifies an input by `registration_change_count`. Release 0.3.0 gave each
 correction its own.
 
 **Fix.** Before versions expire, each recalibration and rebuild takes the count of its base.

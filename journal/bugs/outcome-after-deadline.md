@@ -1,6 +1,6 @@
 # A few outcomes arrive after the deadline
 
-**Found by** the fault tests on VMs (run by a model); see [fault-testing.md](fault-testing.md).
+**Found by** the fault tests on VMs (run by a model); see [fault-testing.md](../fault-testing.md).
 
 **Symptom.** 3 of 609,487 answers came 1.3 to 5.1 ms late, and on an overloaded machine some outcomes came seconds late.
 

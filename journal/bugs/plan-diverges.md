@@ -5,7 +5,7 @@
 **Symptom.** `goodput_qps` was 50% above the rate that held the service level on 40 VMs, and the server count
 can grow without limit.
 
-**Cause.** The [model](capacity-model.md) ignores latency, and its default fan-out exponent is above 1, so
+**Cause.** The [model](../capacity-model.md) ignores latency, and its default fan-out exponent is above 1, so
 each server adds more work than it does.
 
 **Fix.** The growth of the fan-out is real, but a fleet need not be one cluster: 459 servers were planned where five

@@ -1,6 +1,6 @@
 # Precise lists stopped the daily publications of several indexes
 
-The limit below was later replaced by [one quota](drive-quota.md).
+The limit below was later replaced by [one quota](../drive-quota.md).
 
 **Found by** independent testers of precise lists (models).
 
@@ -9,7 +9,7 @@ The limit below was later replaced by [one quota](drive-quota.md).
 
 **Causes.**
 
-- A build took up to a quarter of the drives for [precise lists](bug-denied-region.md), whatever the other indexes would need.
+- A build took up to a quarter of the drives for [precise lists](denied-region.md), whatever the other indexes would need.
 - Only a publication frees a version's space, so full drives stayed full.
 
 ## Fix

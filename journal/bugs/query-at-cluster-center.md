@@ -6,7 +6,7 @@ Seen once by an independent tester, and reproduced by a developer (both models).
 k = 100, and the scorer counted ties as hits, so neither rounding nor ties explain it. From 16 dimensions, and on `text` and `rec`, such queries reached the target on average.
 
 **Cause.** Many lists are about equally far from the center of a cluster, so the query needs several times the predicted count. With a low intrinsic
-dimension, its scores are within all [bounds of the sample](bug-region-absent-from-log.md).
+dimension, its scores are within all [bounds of the sample](region-absent-from-log.md).
 
 **Fix.** A further bound applies to the query's distance from the affinity-weighted mean of the anchors, relative to that from the nearest one. A query below the 0.2%
 quantile of the sample, and below half the distance, repeats its search until few results are new. Stored versions have no such bound, and keep their answers.
@@ -31,7 +31,7 @@ Queries at 1% of the usual distance from the center, with a seed that did not ch
 
 ## Means of queries on trained embeddings
 
-With [jointly trained lists](joint-training.md), the mean of 20 or 200 `tower` queries reached 0.77 to 0.79 on 100,000 rows, without an error,
+With [jointly trained lists](../joint-training.md), the mean of 20 or 200 `tower` queries reached 0.77 to 0.79 on 100,000 rows, without an error,
 where release 0.4.0 had 0.89 to 0.91. Such a mean read half the lists of an ordinary query. Its ratio is about 0.75 to 0.82, and the log's are
 above 0.9, so the limit of 0.25 hid it.
 

@@ -4,7 +4,7 @@ Found by an independent tester of the recall fixes (a model).
 
 **Symptom.** With 30 to 60 of a log's 2,000 queries in a region that needs five times the lists, that region got as little as 0.87 at k = 10.
 
-**Cause.** Such queries are too many for [the bounds of the sample](bug-region-absent-from-log.md). The regression aimed at exactly the target from 10 to 40
+**Cause.** Such queries are too many for [the bounds of the sample](region-absent-from-log.md). The regression aimed at exactly the target from 10 to 40
 of them, with a standard error of about 0.02. Their only stratum was the hardest twentieth, in which easy queries with a recall of 1 compensated. The limit
 of the list count also started at the need of the 94.5th percentile, which left the hardest 0.5% of `text` at 0.879 in the fit.
 

@@ -49,7 +49,7 @@ therefore cost every log much of its training. From 60%, the whole log trains no
 | 160% | 0.907 | 0.900 |
 | 100 users, 125% | 0.907 | 0.940 |
 
-Beyond 100% the test fails, but the leak shrinks, or [the bounds of the sample](bug-region-absent-from-log.md) detect the other users. No test can be complete:
+Beyond 100% the test fails, but the leak shrinks, or [the bounds of the sample](region-absent-from-log.md) detect the other users. No test can be complete:
 a log of few users with large changes is also a log of independent queries about few topics. Such logs read 20% to 60% more lists without their training.
 
 **Limits.** In the last row, 1.4% of the others were below 0.80: 20 users are no sample of the traffic, but look like

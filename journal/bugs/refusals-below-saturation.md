@@ -13,7 +13,7 @@ that request waited for the drives or for another node.
 
 - Timeouts share a credit only within a factor of 1.26. A query spends the credits of longer timeouts by its wait as a share
   of theirs. The first fix had powers of two, so 9 ms still emptied the credit of 15 ms.
-- A batch request [starts when earlier reads complete](bug-admission-lost-wakeup.md).
+- A batch request [starts when earlier reads complete](admission-lost-wakeup.md).
 - A thread with no event to handle starts a waiting batch request instead of sleeping, up to the usual 16 ms of work.
 
 **Result.** Four cores of a busy VM whose host took up to 14% of them, with memory-backed drives.

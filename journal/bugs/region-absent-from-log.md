@@ -23,7 +23,7 @@ The undetected queries of such traffic are its easier ones, and the detected one
 
 A tester (a model) found that 10 logged queries of the hard region among 2,000 brought the bug back: they widened the bounds, but were too few to be fitted.
 The bound of the features now omits every query whose four nearest ones miss over 1.25 times the allowed rate with the fitted model. That gives 0.98 for up to 0.5% of the log,
-also with a filter. [The fit](bug-rare-hard-region.md) covers larger shares.
+also with a filter. [The fit](rare-hard-region.md) covers larger shares.
 
 The codec pilot also measures each of up to ten clusters of held-out rows and, under `ip` and `cosine`, the negated queries. Their codes may
 use the whole miss budget, or 70% of it below k = 100. Real indexes lost 0.64 to 0.85 of what the pilot measured for them.
@@ -44,7 +44,7 @@ Each row is one build of at most 150,000 rows with a seed that did not choose th
 
 | Option | Why |
 | --- | --- |
-| Appending 200 rows to the log | 0.895 for the region, and items [say nothing about users](embedding-spaces.md) under `ip` |
+| Appending 200 rows to the log | 0.895 for the region, and items [say nothing about users](../embedding-spaces.md) under `ip` |
 | Repeating the search beyond the inner bounds | Built. A tester (a model) found that the 99.9th percentile of ordinary queries rose from 321 to 1,236 lists |
 | That with bounds of 1% each | The log's own queries would read 12% to 20% more, in a replay |
 | The features of the nearest groups, which need no scoring step | They detected 17% of those `rec` users |
@@ -52,11 +52,11 @@ Each row is one build of at most 150,000 rows with a seed that did not choose th
 | A margin in the codes for negated queries | 5 bits instead of 4, and 20% to 25% more bytes for every query of `rec` and `text` |
 
 **Cost.** About 1% of the log's own queries read more lists, and under 0.1% further batches if the fit has thousands. `text` gets 4 bits instead of 3.5, and the two synthetic regions 5.6 instead of 2.4.
-See [the totals](cost-of-corrections.md).
+See [the totals](../cost-of-corrections.md).
 
 **Negated queries on all of `text`** still got 0.890, with 4.2% below 0.80. A third of them were beyond an inner bound only, and their predicted count was already
 the model's limit, so they got no further list. Such a query now checks its results too, which gives 0.918 with 2% below 0.80. About 0.1% of the log's own queries
-then read 1,024 lists instead of about 300. With [precise lists](bug-denied-region.md) it is 0.957 with 0.5%, for 3.4 times the lists.
+then read 1,024 lists instead of about 300. With [precise lists](denied-region.md) it is 0.957 with 0.5%, for 3.4 times the lists.
 
 Those figures are with error estimates for such queries too, with which 512 lists take 20 ms, so 0.24% of a benchmark's requests missed their deadline. Within the
 outer bounds the check now runs without them, in about 6 ms. On 1 million rows, the affected generated queries get 0.932 (0.902 without the check), and
@@ -75,7 +75,7 @@ Each row has the result of such a search over 240 topics at k = 100, on 30,000 r
 | Doubled until few results are new | 0.943 | 0.992 | 62.7 |
 
 Queries without the noise of 85% that their log had are nearer to their best list than the sample, so that score also has a lower inner bound. At k = 1,000, it raised
-100,000 rows of `text` from 0.883 to 0.901, and 60,000 of `rec` from 0.892 to 0.907, for 0.4% more lists of ordinary queries. 3.3% of those `rec` queries, instead of 7.3%, stayed below 0.80; see [the minimum list count](bug-noisy-log-tail.md).
+100,000 rows of `text` from 0.883 to 0.901, and 60,000 of `rec` from 0.892 to 0.907, for 0.4% more lists of ordinary queries. 3.3% of those `rec` queries, instead of 7.3%, stayed below 0.80; see [the minimum list count](noisy-log-tail.md).
 
 **Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`,
 `ASparseQueryChecksItsResultsIfTheModelLimitsItsLists`, `test_precise_lists.py`, and the

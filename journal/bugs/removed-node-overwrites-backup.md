@@ -11,7 +11,7 @@ Its catalog replaced the cluster's: a later denial was undone, and the served ve
 hosts that were restored together with their state directories, which no process can detect. After a detected restore,
 the leader also writes every index in its term.
 
-An index that was first built after the backup was [a separate bug](bug-returning-node-adds-index-without-objects.md).
+An index that was first built after the backup was [a separate bug](returning-node-adds-index-without-objects.md).
 
 **Test.** `test_removed_node_does_not_overwrite_a_restored_catalog` and
 `test_intact_node_does_not_overwrite_hosts_that_were_restored`.

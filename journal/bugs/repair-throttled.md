@@ -11,7 +11,7 @@ second fault in that time failed queries.
 **Fix.** The repair of a served shard gets 50% and does not wait for an idle drive. Queries on that node have
 less drive time meanwhile. Forwarding every query away from a degraded entry node was rejected: the forward
 has no local fallback, so a paused peer would fail queries that need no damaged list. The fleet fault test then
-[passed on one machine](fault-testing.md#in-23-network-namespaces).
+[passed on one machine](../fault-testing.md#in-23-network-namespaces).
 
 Another tester (a model) noticed that a node which found the damage during its restart still used 5%, because it did
 not serve the shard yet. Lists from before a restart now count as a repair too.

@@ -32,9 +32,9 @@ the node's record. A further tester (a model) showed that a removed process with
 replacement, so a process that the cluster record lists as removed holds no lease.
 
 **Redesign.** Further testers (models) showed that a copy joined unchecked while etcd was empty, and
-[two](bug-snapshot-hides-current-process.md) [more](bug-moved-cluster-refuses-late-nodes.md) gaps. All had one cause:
+[two](snapshot-hides-current-process.md) [more](moved-cluster-refuses-late-nodes.md) gaps. All had one cause:
 quorums counted ids, and safety rested on one check at the start, against an etcd that may be old. Now the cluster record
-[names the process that votes](../docs/catalog.md#one-vote-for-each-node-id), and every lease and acknowledgement checks
+[names the process that votes](../../docs/catalog.md#one-vote-for-each-node-id), and every lease and acknowledgement checks
 that name. A process that may be running loses its vote through the ordinary eviction, whose joint quorum was already
 simulated. This deleted the admission check, the list of removed incarnations, the fencing state of a starting node and
 the peers' lists of replaced processes. An empty replacement joins without `remove-node` again, as in 0.3.0, and a node
@@ -49,7 +49,7 @@ after a crashed node has moved to other hardware.
 
 **Tests.** `tests/test_node_replacement.py`, and the simulation with copies of nodes on two spare machines. Two of its
 first 5,000 seeds lost a change, both with one node after etcd, the store's copy and the voter's disk were all lost or old.
-That is [beyond the promise of durability](bug-simulation-loses-change.md).
+That is [beyond the promise of durability](simulation-loses-change.md).
 Seed 8,880 then showed a real gap: a copy that had waited without a vote took it after the original's shutdown and a loss
 of etcd, without the latest change. Such a process now votes only once the leader names it.
 

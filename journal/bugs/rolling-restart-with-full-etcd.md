@@ -9,7 +9,7 @@ leases. The fourth got none within 10 s, and 24 of 24 queries were then refused.
 `CatalogReplica::ReceiveMessage` refused a message for another incarnation. A restarted node cannot write its record to a full
 etcd, so nobody called it. After the last restart no process could be called, and every lease expired.
 
-**Fix.** If etcd [shows an unrecorded restart](bug-copy-votes-beside-unrecorded-restart.md), the others call the address and incarnation
+**Fix.** If etcd [shows an unrecorded restart](copy-votes-beside-unrecorded-restart.md), the others call the address and incarnation
 that the cluster record names. Only the successor that votes without a record accepts such a message, and only without an echoed time, so
 it gets no lease from it. Later requests name the incarnation of its response. Its messages also carry its node record, which query routing needs.
 The rules for votes and quorums are unchanged.

@@ -14,7 +14,7 @@ Durability is promised for the loss of one copy. The simulation tolerated one lo
 as one. Its leader also acknowledges at once, whereas the real one waits up to 1 s for the store.
 
 **No change of the protocol.** In several seeds the voter's disk was intact but unreachable. Waiting for it would stop every cluster
-that [moves to new hosts after a crash](bug-moved-cluster-refuses-late-nodes.md), whose processes have the same inputs. Requiring
+that [moves to new hosts after a crash](moved-cluster-refuses-late-nodes.md), whose processes have the same inputs. Requiring
 the store for an acknowledgement would break the promise that a rollback needs none.
 
 **Change of the simulation.** It no longer updates the store. It excludes a change from its check only if all three

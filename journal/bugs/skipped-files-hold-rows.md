@@ -26,7 +26,7 @@ An independent tester of the fix (a model) found archives with a version in thei
 refused, such as a zip extracted into another directory. The tests now have them.
 
 **What remains.** Nested integers in another field look like ids, and are skipped with the warning.
-[Tables and tar files](bug-tables-and-tar-files-skipped.md) have their own check.
+[Tables and tar files](tables-and-tar-files-skipped.md) have their own check.
 
 A compressed member of a zip file was at first matched with its decompressed copy by name. Another tester (a model) showed that one
 `data.jsonl` then covered the members of all directories. Its CRC says nothing about the copy, so such an archive is now refused.

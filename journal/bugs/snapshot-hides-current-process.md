@@ -8,7 +8,7 @@ joins beside the partitioned original, which then serves denied ids.
 
 **Cause.** `FindLastProcess` preferred the snapshot's node record, so `remove-node` recorded the wrong incarnation.
 
-**Fix.** Only the newest cluster record [names a member's process](bug-replaced-node-serves.md). A node record
+**Fix.** Only the newest cluster record [names a member's process](replaced-node-serves.md). A node record
 matters only if it claims that process's vote.
 
 **Tests.** `test_removed_process_does_not_take_its_id_back_after_a_snapshot` and

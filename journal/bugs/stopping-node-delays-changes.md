@@ -5,7 +5,7 @@
 **Symptom.** One of three nodes got SIGTERM during a long query. Three successive denials took 6.6, 5.6 and 5.6 s. After
 SIGKILL, only the first is delayed.
 
-**Cause.** The [longer drain](bug-sigterm-fails-calls.md) closes the listeners for up to 65 s before the process exits. The
+**Cause.** The [longer drain](sigterm-fails-calls.md) closes the listeners for up to 65 s before the process exits. The
 node kept renewing its serving lease over outgoing connections. The leader could neither reach it nor find it silent, so
 each change waited for a whole lease.
 

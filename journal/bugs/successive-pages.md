@@ -30,7 +30,7 @@ its largest e with pages can be 8 k. The check therefore starts at the measured 
 **Cost.** A checked request takes at least two batches and three times the lists. `recalibrate` spares a stored version that
 for its first 8 to 32 pages. Exclusions that are far from the query cost nothing more.
 
-**Open.** The codes of 0.2.0 were not sized for exclusions. With e = 10 k they are [too coarse](bug-denied-region.md) for over half
+**Open.** The codes of 0.2.0 were not sized for exclusions. With e = 10 k they are [too coarse](denied-region.md) for over half
 of the queries, whatever these read.
 
 **Test.** `tests/test_paging_recall.py`.

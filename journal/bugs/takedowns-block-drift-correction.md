@@ -12,7 +12,7 @@ same case reached 0.919 after 20 s. Its traffic no longer drifts, so it was repe
 at 0.744 through 13 detections, and the fix went from 0.781 to 0.949 in 20 s.
 
 A tester of fault histories (a model) then found that each denial also cleared the nodes' sampled answers. With five a second, an audit scored about 13
-instead of 900, and missed a drift for 200 s. A node now keeps them unless its reservoir is full, and the controller accepts [earlier revisions](bug-allows-starve-audits.md).
+instead of 900, and missed a drift for 200 s. A node now keeps them unless its reservoir is full, and the controller accepts [earlier revisions](allows-starve-audits.md).
 It scores an earlier answer without the ids denied since, and skips it if those are over one in 50. That drift is detected after 14 s.
 
 **Cost.** A violation that `allow` has ended may still start one recalibration.

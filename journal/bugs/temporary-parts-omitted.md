@@ -10,7 +10,7 @@ one job's part stood in for the other's missing part, even beside its `.crc`.
 
 **Fix.** One rule, in `missing_files.cc`: a file that refers to a vector file requires that file, if the input's
 directory or glob would select it. It refers to one by its name (the vector file's, with a suffix), by lying in a
-hidden directory whose name says that it is temporary, or as a [manifest](bug-missing-last-part.md). A suffix of plain words,
+hidden directory whose name says that it is temporary, or as a [manifest](missing-last-part.md). A suffix of plain words,
 such as `.bak`, is a person's, and is ignored. Part numbers are also counted for each Spark job.
 
 Two ordinary cases leave a checksum without its file, and are accepted: the part was renamed, so that no selected file

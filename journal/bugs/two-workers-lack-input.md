@@ -1,6 +1,6 @@
 # Two workers without the input's mount failed a build beside healthy ones
 
-**Found by** a developer (a model), after the [fix for one such worker](bug-worker-confirms-own-error.md).
+**Found by** a developer (a model), after the [fix for one such worker](worker-confirms-own-error.md).
 
 **Symptom.** A build of intact input failed with `no such file or directory` or `was deleted after the build read it`.
 

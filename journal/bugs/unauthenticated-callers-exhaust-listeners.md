@@ -8,7 +8,7 @@
 its owner close a connection. Nodes counted a connection as a client's before it had presented a token.
 
 **Fix.** Controllers use the nodes' HTTP/2 front end, which replaces the resizing memory quota of
-[outages.md](outages.md). A connection counts as a client's once it authenticates, and at the limit a new connection
+[outages.md](../outages.md). A connection counts as a client's once it authenticates, and at the limit a new connection
 evicts an unauthenticated one. Each role has its own budget for incomplete requests. The HTTP listener gave each
 connection one of four threads; it now reads and writes asynchronously, evicts its oldest connection at the limit, and
 uses the library only to parse and route.

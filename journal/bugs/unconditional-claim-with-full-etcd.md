@@ -14,6 +14,6 @@ rejected: a second restart finds no record, and the outcome of a deletion can be
 **Cost.** A replacement that starts with another state directory while etcd is full does not serve until etcd has space. With one
 or two members, changes then need `remove-node --force`.
 
-A copy that starts only after etcd has space was [a separate bug](bug-copy-votes-beside-unrecorded-restart.md).
+A copy that starts only after etcd has space was [a separate bug](copy-votes-beside-unrecorded-restart.md).
 
 **Tests.** The three tests with `full_etcd_cluster` in `tests/test_node_replacement.py`.

@@ -4,7 +4,7 @@
 
 **Symptom.** A range for 15% of the rows, which the 100 nearest rows fail, gets a recall of 0.77 at k = 1. Behind 300 rows, one for 25% gets 0.88 at k = 10.
 
-**Cause.** Value lists hold no rejected rows, so the scan [counts none](bug-boolean-filter-skips-precise-lists.md), and so few rows hardly change the shares of the nearest lists.
+**Cause.** Value lists hold no rejected rows, so the scan [counts none](boolean-filter-skips-precise-lists.md), and so few rows hardly change the shares of the nearest lists.
 
 **Fix.** Behind removed rows, the first distances are denser than the later ones explain. A query with such distances checks the errors of its codes, and gets the
 late-share limit of an uncalibrated filter. Neither reads more unless it fails. This applies to shares above 0.4% + k / 2,000: below, 1,000 removed rows

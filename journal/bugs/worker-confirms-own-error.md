@@ -8,7 +8,7 @@
 task from it, and any success reset that.
 
 **Fix.** A task with a permanent error goes to another worker if one can run it, and its backups always do.
-The failure of a bad input can therefore wait for a busy worker. [Two such workers](bug-two-workers-lack-input.md)
+The failure of a bad input can therefore wait for a busy worker. [Two such workers](two-workers-lack-input.md)
 needed a further fix.
 
 **Test.** `TaskDispatcherTest.WorkerConfirmsItsOwnPermanentErrorOnlyIfNoOtherWorkerAcceptsTasks`.

@@ -1,5 +1,5 @@
 // Fits the bounds with which ProbeModel::GetSampleCoverage recognizes a query that calibration does
-// not cover. See journal/bug-region-absent-from-log.md.
+// not cover. See journal/bugs/region-absent-from-log.md.
 #pragma once
 
 #include <span>

@@ -1,6 +1,6 @@
 // Every tie at the k-th distance is a hit, so a query needs few lists where a group of ties begins
 // and many where it ends. Interpolation between two knots would miss such an end; see
-// journal/bug-tied-distances-between-knots.md.
+// journal/bugs/tied-distances-between-knots.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// How calibration differs in a build that the audit started; see journal/bug-k-below-range.md.
+// How calibration differs in a build that the audit started; see journal/bugs/k-below-range.md.
 #pragma once
 
 #include <absl/status/statusor.h>

@@ -1,6 +1,6 @@
 // Finds the near duplicates of queries, such as the successive vectors of one user. No fixed
 // distance suits every log, so a query's group ends where the number of queries stops growing with
-// the distance. See journal/bug-recurring-users-in-the-gate.md.
+// the distance. See journal/bugs/recurring-users-in-the-gate.md.
 #pragma once
 
 #include <cstddef>

@@ -68,7 +68,7 @@ bool SupportsExclusions(Metric metric, const CodecRequirements& requirements,
 
 // A query outside the sample reads lists until routing misses little, and so more copies than in a
 // SampleIndex. For a few neighbors, routing still takes part of the budget. Every request pays for
-// precision, so there is no margin; see journal/bug-region-absent-from-log.md.
+// precision, so there is no margin; see journal/bugs/region-absent-from-log.md.
 bool SupportsUnsampledQueries(const CodecRequirements& requirements,
                               const MissRates& code_miss_rates) {
   const double miss_rate =

@@ -23,7 +23,7 @@ size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
   auto knot = std::ranges::upper_bound(model.knots(), k, {}, &pb::ProbeKnot::k);
   if (knot != model.knots().begin()) --knot;
   // The calibration for one previous answer also covers a few pages; see
-  // journal/bug-successive-pages.md.
+  // journal/bugs/successive-pages.md.
   constexpr size_t kMinCoveredPageCount = 4;
   size_t count = knot->exclusions().empty() || k < knot->k() ? k : kMinCoveredPageCount * k;
   for (const pb::ExclusionPoint& point : knot->exclusions()) {

@@ -1,6 +1,6 @@
 // Measures how far removed rows push an answer from its query. Calibration covers results near the
 // query; deeper ones are in more lists, and too dense for the codes. See
-// journal/bug-denied-region.md.
+// journal/bugs/denied-region.md.
 #pragma once
 
 #include <cstddef>
