@@ -1,8 +1,8 @@
 """The data that earlier releases stored opens with all its rows, and keeps its recall.
 
 The archives in data/ are frozen. Release 0.1.0 wrote cluster-0.1.0.tar.xz, in format 1, commit
-fabf74b cluster-format-2.tar.xz, release 0.3.0 cluster-format-3.tar.xz, and the commit that added it
-cluster-format-4.tar.xz. Each is from three nodes with two drives each:
+fabf74b cluster-format-2.tar.xz, release 0.3.0 cluster-format-3.tar.xz, and the commits that added
+them the later ones, with data/write_archive.py. Each is from three nodes with two drives each:
 
     store/             two indexes in several shards, and their catalog backups
     node0/ to node2/   drive files and shard layouts
@@ -15,6 +15,10 @@ version 2 (L2) with version 1 (cosine, raw encoding) on standby. In format 2 the
 overlap, one holds a part of a partition, and the answers depend on the home penalties and on both
 skipped shares. In format 3 `items` has attributes, and filtered_answers.json the ids by filter.
 In format 4 both have a denylist, behind which queries read raw and residual precise lists.
+
+Format 5 also has denied_ids.json, and the index `written` with attributes of every type and a write
+log. Its version 2 is a compaction of version 1, and both lack later writes. written_rows.parquet
+has its rows after all writes, and deletions.json the ids and the revision by request id.
 
 filtered-answers-0.3.0.jsonl has further answers of release 0.3.0 from its `items`.
 
@@ -31,6 +35,7 @@ import shutil
 import tarfile
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
 from build_faults.messages import parse_message
@@ -42,7 +47,7 @@ DATA_DIRECTORY = REPOSITORY / "tests" / "data"
 NODE_NAMES = ("node0", "node1", "node2")
 ARCHIVE_NAMES = (
     "cluster-0.1.0.tar.xz",
-    *(f"cluster-format-{number}.tar.xz" for number in (2, 3, 4)),
+    *(f"cluster-format-{number}.tar.xz" for number in (2, 3, 4, 5)),
 )
 VERSIONS = [("items", 1), ("tagged", 1), ("tagged", 2)]
 METRICS = dict(zip(VERSIONS, ("ip", "cosine", "l2"), strict=True))
@@ -154,6 +159,8 @@ class ExactIndex:
         self.is_denied = np.zeros(row_count, bool)
         for path in store.glob(f"catalog/denylists/{index}/*"):
             self.is_denied[np.fromfile(path, np.uint64)] = True
+        if (path := release_directory / "denied_ids.json").exists():
+            self.is_denied[json.loads(path.read_text())[index]] = True
 
     def compute_recall(self, query_index, conditions, k, ids):
         eligible_ids = [
@@ -195,9 +202,44 @@ def check_answers(cluster, release_directory, index, version):
         check_recall(cluster, exact_index, index, version, recorded_answers)
 
 
+def list_archived_versions(release_directory):
+    has_writes = (release_directory / "written_rows.parquet").exists()
+    return VERSIONS + [("written", 1), ("written", 2)] * has_writes
+
+
+def check_written_rows(cluster, release_directory, version):
+    table, client = pq.read_table(release_directory / "written_rows.parquet"), cluster.connect()
+    ids, vectors = table["id"].to_numpy(), np.stack(table["vector"].to_numpy())
+    deletions = json.loads((release_directory / "deletions.json").read_text())
+    for request_id, call in deletions.items():
+        assert client.delete("written", call["ids"], request_id=request_id) == call["revision"]
+        assert not client.get("written", call["ids"]).found.any()
+    rows = client.get("written", ids)
+    assert rows.version == version
+    assert np.array_equal(rows.vectors, vectors)
+    attributes = {name: values.tolist() for name, values in rows.attributes.items()}
+    assert attributes == table.drop_columns(["id", "vector"]).to_pydict()
+
+    queries = read_matrix(release_directory / "queries.fbin")
+    is_matching = np.array(["l1" in (labels or []) for labels in attributes["labels"]])
+    for conditions, mask in ((None, np.ones_like(is_matching)), ({"labels": "l1"}, is_matching)):
+        results = client.search_batch("written", queries, k=100, filter=conditions, timeout=60)
+        exact_rows, _ = search_exactly(vectors[mask], queries, 100)
+        assert all(np.isin(result.ids, ids[mask]).all() for result in results)
+        pairs = zip(results, ids[mask][exact_rows], strict=True)
+        recalls = [np.isin(exact_ids, result.ids).mean() for result, exact_ids in pairs]
+        assert_promise_holds(np.array(recalls), 100)
+
+
 def check_all_versions(cluster, release_directory):
-    for index, version in VERSIONS:
+    versions = list_archived_versions(release_directory)
+    for index, version in versions:
         cluster.run("verify", index, version)
+    if ("written", 2) in versions:
+        cluster.run("publish", "written", 2)
+        check_written_rows(cluster, release_directory, 2)
+        cluster.run("publish", "written", 1)
+        check_written_rows(cluster, release_directory, 1)
     check_answers(cluster, release_directory, "items", 1)
     check_answers(cluster, release_directory, "tagged", 2)
     cluster.run("rollback", "tagged")
@@ -209,8 +251,9 @@ def test_catalog_backup_is_restored_and_can_be_rolled_back_to(cluster, release_d
     cluster.run("publish", "items", 1)
     cluster.run("publish", "tagged", 2)
     check_all_versions(cluster, release_directory)
-    wait_until(lambda: len(list_builds(cluster)) == len(VERSIONS))
-    assert sorted(list_builds(cluster)) == VERSIONS
+    versions = list_archived_versions(release_directory)
+    wait_until(lambda: len(list_builds(cluster)) == len(versions))
+    assert sorted(list_builds(cluster)) == versions
 
     dataset = generate_dataset(tmp_path, 5000, dimension=16)
     options = {"k_range": "10:200", "attribute_columns": "", "allow_schema_change": True}
@@ -232,7 +275,7 @@ def test_etcd_records_and_drives_are_reused(cluster, release_directory):
     cluster.start()
     check_all_versions(cluster, release_directory)
     assert [path.stat().st_mtime_ns for path in drive_paths] == write_times
-    assert list_builds(cluster) == VERSIONS
+    assert list_builds(cluster) == list_archived_versions(release_directory)
 
 
 @pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
