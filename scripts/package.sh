@@ -36,7 +36,9 @@ ln -s libstdc++.so.6 "$root/lib/libstdc++.so"
 echo 'set_property(TARGET flashvec::client PROPERTY
   INTERFACE_LINK_DIRECTORIES "${CMAKE_CURRENT_LIST_DIR}/../..")' \
   >>"$root/lib/cmake/flashvec/flashvecConfig.cmake"
-cp -r "$repository"/{LICENSE,README.md,CHANGELOG.md,docs,deploy,examples} "$root/"
+cp -r "$repository"/{LICENSE,README.md,CHANGELOG.md,docs,journal,deploy,examples} "$root/"
+# The manual links to the journal and to these pages.
+(cd "$repository" && find benchmarks -name '*.md' -exec cp --parents {} "$root/" \;)
 python "$repository/scripts/collect_licenses.py" "$environment" "$root"
 tar --create --gzip --owner=0 --group=0 --directory "$staging" \
   --file "$output_directory/$name.tar.gz" "$name"

@@ -25,6 +25,9 @@ def test_archive_and_wheel_build_an_index_from_parquet(tmp_path):
     variables = ENVIRONMENT | {"CMAKE_PREFIX_PATH": sys.prefix, "FLASHVEC_BINARY": BINARY}
     archive, wheel = get_output(REPOSITORY / "scripts/package.sh", tmp_path, **variables).split()
     get_output("tar", "--extract", "--file", archive, "--strip-components=1", **ENVIRONMENT)
+    for pattern in ("*.md", "benchmarks/**/*.md", "docs/**/*.md", "journal/**/*.md"):
+        pages = [page.relative_to(REPOSITORY) for page in REPOSITORY.glob(pattern)]
+        assert [page for page in pages if not (tmp_path / page).exists()] == []
     get_output("pip", "install", "--no-index", "--no-deps", "--target=site", wheel, **ENVIRONMENT)
     assert sys.prefix not in get_output("ldd", "bin/flashvec", PATH="/usr/bin:/bin")
     assert sys.prefix not in get_output("ldd", "lib/libflashvec_client.so", PATH="/usr/bin:/bin")
