@@ -30,6 +30,10 @@ Nodes of 0.4.0 would have served them after a complete downgrade.
 A record with recent ids now has a missing object in the old field. The same `allow` fails and names release 0.5.0, and the
 `drop` removes the ids. A check of all controllers' releases was rejected, because one that is down cannot be asked.
 
+Writes had the same hole. A node of 0.4.0 was down during the upgrade and the first write, and returned after a rollback to
+a version of format 4. It served that version without the writes, including a deleted row. The first write now sets the same
+missing object, and that node refuses the index.
+
 ## Consequences of the higher rate
 
 | Effect | Rule | Rejected |

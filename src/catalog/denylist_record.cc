@@ -1,5 +1,7 @@
 #include "catalog/denylist_record.h"
 
+#include <algorithm>
+
 #include <google/protobuf/util/message_differencer.h>
 
 #include "util/hash.h"
@@ -34,14 +36,23 @@ void SetDeniedIds(const std::optional<pb::ObjectRef>& object, std::span<const ui
   index.clear_denylist();
   index.clear_base_denylist();
   index.mutable_recent_denied_ids()->Assign(recent_ids.begin(), recent_ids.end());
+  const bool needs_placeholder = !recent_ids.empty() || index.has_writes();
   if (object) {
-    *(recent_ids.empty() ? index.mutable_denylist() : index.mutable_base_denylist()) = *object;
+    *(needs_placeholder ? index.mutable_base_denylist() : index.mutable_denylist()) = *object;
   }
-  if (recent_ids.empty()) return;
+  if (!needs_placeholder) return;
   pb::ObjectRef& placeholder = *index.mutable_denylist();
   placeholder.set_key(kPlaceholderKey);
-  placeholder.set_size(index.base_denylist().size() + recent_ids.size_bytes());
+  // An earlier release would take the size 0 for an empty denylist, without reading the object.
+  placeholder.set_size(
+      std::max(sizeof(uint64_t), index.base_denylist().size() + recent_ids.size_bytes()));
   placeholder.set_checksum(HashBytes(kPlaceholderKey));
+}
+
+void MarkIndexAsWritten(pb::IndexRecord& index) {
+  index.set_has_writes(true);
+  const auto recent_ids = index.recent_denied_ids();
+  SetDeniedIds(CopyDenylistObject(index), recent_ids, index);
 }
 
 bool DiffersOnlyInRecentDenials(const pb::IndexRecord& earlier, const pb::IndexRecord& later) {

@@ -19,6 +19,10 @@ std::optional<pb::ObjectRef> CopyDenylistObject(const pb::IndexRecord& index);
 void SetDeniedIds(const std::optional<pb::ObjectRef>& object, std::span<const uint64_t> recent_ids,
                   pb::IndexRecord& index);
 
+// Sets `has_writes`. As with recent ids, a release before 0.5.0 then finds no denylist object and
+// refuses the index. It could otherwise serve a version of format 4 without the writes.
+void MarkIndexAsWritten(pb::IndexRecord& index);
+
 // Whether `later` differs from `earlier` at most as denials that keep the object change a record.
 // Nodes then have nothing to load, and the placement nothing to do.
 bool DiffersOnlyInRecentDenials(const pb::IndexRecord& earlier, const pb::IndexRecord& later);

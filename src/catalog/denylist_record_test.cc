@@ -38,6 +38,27 @@ TEST(DenylistRecordTest, AnEarlierReleaseFindsEitherEveryIdOrNoObject) {
   }
 }
 
+TEST(DenylistRecordTest, AnEarlierReleaseFindsNoObjectInAnIndexWithWrites) {
+  for (const auto& base : {std::optional(CreateObject(1)), std::optional<pb::ObjectRef>()}) {
+    for (const size_t recent_count : {0, 2}) {
+      const auto recent_ids = std::span(kRecentIds).first(recent_count);
+      pb::IndexRecord index;
+      SetDeniedIds(base, recent_ids, index);
+      MarkIndexAsWritten(index);
+      MigrateIndexRecord(index);
+      EXPECT_TRUE(index.has_writes());
+      EXPECT_GT(index.denylist().size(), 0);
+      EXPECT_LT(index.denylist().key(), "catalog/denylists/");
+      EXPECT_EQ(GetDenylistObject(index).size(), base ? base->size() : 0);
+      EXPECT_THAT(index.recent_denied_ids(), ::testing::ElementsAreArray(recent_ids));
+
+      SetDeniedIds(CreateObject(2), {}, index);
+      EXPECT_LT(index.denylist().key(), "catalog/denylists/");
+      EXPECT_EQ(GetDenylistObject(index).checksum(), 2);
+    }
+  }
+}
+
 TEST(DenylistRecordTest, AReplacementByAnEarlierReleaseRemovesTheRecentIds) {
   pb::IndexRecord index;
   SetDeniedIds(CreateObject(1), kRecentIds, index);

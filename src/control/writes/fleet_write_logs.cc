@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "catalog/denylist_record.h"
 #include "catalog/records.h"
 #include "control/fleet/catalog_leader.h"
 #include "storage/objects/version_files.h"
@@ -48,7 +49,7 @@ class FleetLogCatalog final : public LogCatalog {
     ASSIGN_OR_RETURN(const Catalog catalog, leader_.editor().Read());
     RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
     const auto set_flag = [](pb::IndexRecord& record) {
-      record.set_has_writes(true);
+      MarkIndexAsWritten(record);
       return absl::OkStatus();
     };
     RETURN_IF_ERROR(leader_.editor().EditIndex(index, set_flag).status());
