@@ -75,9 +75,16 @@ class Oracle:
             self.matches[str(conditions)] = find_eligible_rows(self.rows, conditions)
         rows = self.matches[str(conditions)]
         rows = rows[~np.isin(self.ids[rows], options.get("exclude_ids", []))]
-        depth = options.get("k_per_vector") or (len(rows) if "group_by" in options else k)
-        nearest, distances = search_exactly(self.vectors[rows], query, depth, self.metric)
-        ranking = rows[nearest.ravel()[np.argsort(distances.ravel())]]
+        if "k_per_vector" in options:
+            nearest, _ = search_exactly(
+                self.vectors[rows], query, options["k_per_vector"], self.metric
+            )
+            union_rows = rows[np.unique(nearest)]
+        else:
+            union_rows = rows
+        depth = len(union_rows) if "group_by" in options else k
+        nearest, distances = search_exactly(self.vectors[union_rows], query, depth, self.metric)
+        ranking = union_rows[nearest.ravel()[np.argsort(distances.ravel())]]
         group_sizes = collections.Counter()
         answer = []
         for row in dict.fromkeys(ranking.tolist()):
@@ -88,6 +95,14 @@ class Oracle:
             if len(answer) == k:
                 break
         return np.array(answer), set(self.ids[rows].tolist())
+
+
+def measure_distance_errors(index, query, result):
+    """Returns the error of each smallest distance, relative to the spread of all distances."""
+    vectors = [index.rows[row_id]["vector"] for row_id in result.ids.tolist()]
+    rows, distances = search_exactly(vectors, query, len(vectors), index.metric)
+    distances = np.take_along_axis(distances, np.argsort(rows), axis=1)
+    return np.abs(result.distances - distances.min(0)) / distances.std()
 
 
 def draw_request(kind, queries, oracle, rng):
@@ -125,6 +140,8 @@ def check_random_requests(cluster, index, queries, kind, request_count=60):
         assert len(set(ids) & eligible_ids) == len(ids) <= k
         assert "k_per_vector" in options or len(ids) == len(expected_ids)
         assert np.all(np.diff(result.distances) >= 0)
+        if "k_per_vector" in options:
+            assert measure_distance_errors(index, query, result).max() < 0.1
         for name, values in result.attributes.items():
             assert values.tolist() == [index.rows[row_id][name] for row_id in ids]
         if "group_by" in options:
@@ -159,6 +176,27 @@ def test_random_requests_see_writes(cluster, dataset, tmp_path, metric, upsert_c
         check_random_requests(cluster, index, dataset.queries, kind, request_count=25)
     options = {"vectors_per_query": 3, "group_by": "creator", "max_per_group": 2}
     check_commands(cluster, index, dataset, tmp_path, **options)
+
+
+def test_a_row_of_the_union_has_its_smallest_distance_to_any_vector(cluster, tmp_path):
+    """The longest vector is the nearest one of most rows, but selects few of them."""
+    rng = np.random.default_rng(5)
+    vectors = np.float32(rng.normal(1, 1, (7000, 16)))
+    attributes = {"shop": (np.arange(5000) % 100).tolist()}
+    log_path = write_matrix(tmp_path / "log.fbin", np.float32(rng.normal(1, 1, (1000, 16))))
+    options = {"k_range": "10:200", "queries": log_path}
+    index = WrittenIndex(cluster, "union", vectors[:5000], attributes, "ip", **options)
+    index.upsert(list(range(4000, 6000)), vectors[5000:], {"shop": [0, 1] * 1000})
+    index.update(list(range(300)), {"shop": [100] * 300})
+    oracle = Oracle(index)
+    for conditions in (None, {"shop": 100}):
+        queries = np.float32(rng.normal(1, 1, (30, 6, 16)) * np.linspace(1, 2, 6)[:, None])
+        options = {"k_per_vector": 50, "filter": conditions}
+        recalls = []
+        for query, result in zip(queries, index.search(queries, 100, **options), strict=True):
+            assert measure_distance_errors(index, query, result).max() < 0.2
+            recalls.append(np.isin(oracle.search(query, 100, **options)[0], result.ids).mean())
+        assert_promise_holds(np.array(recalls), 100)
 
 
 @pytest.mark.parametrize("has_precise_lists", [True, False])

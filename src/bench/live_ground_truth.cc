@@ -46,7 +46,7 @@ absl::StatusOr<std::unique_ptr<LiveGroundTruth>> LiveGroundTruth::Create(
   const std::vector<KeptAnswer> answers(
       queries.row_count() / shape.vector_count,
       {.k = static_cast<uint32_t>(max_k), .revision = truth->revision_});
-  for (size_t depth = std::max<size_t>(max_k, shape.k_per_vector);;) {
+  for (size_t depth = shape.k_per_vector > 0 ? shape.k_per_vector : max_k;;) {
     depth *= kBaseDepthPerResult;
     RETURN_IF_ERROR(truth->SearchBaseRows(queries, depth, shape));
     if (shape.max_per_group == 0 || depth >= kMaxCappedDepth) return truth;
@@ -62,11 +62,13 @@ absl::Status LiveGroundTruth::SearchBaseRows(MatrixView queries, size_t depth,
       SearchEligibleRows(*store_, manifest_, queries, depth, GetAvailableCpuCount(),
                          std::bind_front(&LiveRowScorer::IsBaseRowEligible, &scorer_)));
   scorer_.SetBaseNeighbors(queries, std::move(neighbors), depth);
-  if (shape.max_per_group == 0) return absl::OkStatus();
+  if (shape.max_per_group == 0 && shape.k_per_vector == 0) return absl::OkStatus();
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(*store_, manifest_));
   return ReadSnapshot(snapshot, manifest_.metric(), *store_, [this](const InputBatch& batch) {
     for (size_t row = 0; row < batch.ids.size(); ++row) {
-      scorer_.AddBaseTuple(batch.ids[row], batch.attribute_tuples[row]);
+      scorer_.AddBaseRow(
+          batch.ids[row], batch.canonical_vectors.row(row),
+          batch.attribute_tuples.empty() ? "" : std::string_view(batch.attribute_tuples[row]));
     }
     return absl::OkStatus();
   });

@@ -18,6 +18,13 @@ namespace {
 // A block stays in the CPU's cache while all queries of a thread scan it.
 constexpr size_t kBlockRowCount = 1024;
 
+// `history` is an element of ValueHistories that has a value at `revision`.
+const auto& FindValue(const auto& history, uint64_t revision) {
+  auto entry = history.begin();
+  while (entry + 1 != history.end() && entry[1].first <= revision) ++entry;
+  return entry->second;
+}
+
 }  // namespace
 
 LiveRowScorer::LiveRowScorer(WriteSchema schema, CodeFilter filter,
@@ -48,6 +55,7 @@ void LiveRowScorer::ApplyWrite(const ProjectedWrite& write) {
       std::vector<float> vector(vectors.row(row).begin(), vectors.row(row).end());
       CHECK_OK(CanonicalizeVector(schema_.metric, vector));
       AppendRow(id, vector, state);
+      if (shape_.k_per_vector > 0) canonical_vectors_[id].emplace_back(revision_, vector);
     } else if (!filter_.conditions().empty()) {
       const auto state = id_states_.find(id);
       if (state == id_states_.end()) {
@@ -104,25 +112,39 @@ void LiveRowScorer::SetBaseNeighbors(MatrixView queries, GroundTruth neighbors, 
   base_depth_ = depth;
   min_scored_revision_ = revision_;
   max_scored_revision_ = UINT64_MAX;
-  if (shape_.max_per_group == 0) return;
   for (const std::vector<ExactNeighbor>& row : base_neighbors_) {
-    for (const ExactNeighbor& neighbor : row) group_keys_.try_emplace(neighbor.id);
+    for (const ExactNeighbor& neighbor : row) {
+      if (shape_.max_per_group > 0) group_keys_.try_emplace(neighbor.id);
+      if (shape_.k_per_vector > 0) canonical_vectors_.try_emplace(neighbor.id);
+    }
   }
 }
 
-void LiveRowScorer::AddBaseTuple(uint64_t id, std::string_view tuple) {
+void LiveRowScorer::AddBaseRow(uint64_t id, std::span<const float> vector, std::string_view tuple) {
+  const auto vectors = canonical_vectors_.find(id);
+  if (vectors != canonical_vectors_.end() && vectors->second.empty()) {
+    vectors->second.emplace_back(0, std::vector(vector.begin(), vector.end()));
+  }
   const auto keys = group_keys_.find(id);
   if (keys == group_keys_.end() || !keys->second.empty()) return;
   for (size_t column = 0; column < group_column_; ++column) ConsumeKey(tuple);
   keys->second.emplace_back(0, ConsumeKey(tuple));
 }
 
-std::string_view LiveRowScorer::GetGroupKey(uint64_t id, uint64_t revision) const {
-  std::string_view result;
-  for (const auto& [first_revision, key] : group_keys_.at(id)) {
-    if (first_revision <= revision) result = key;
+std::vector<double> LiveRowScorer::ComputeDistanceReductions(
+    size_t query_index, uint64_t revision, std::span<const ExactNeighbor> neighbors) const {
+  const size_t own_index = query_index % shape_.vector_count;
+  std::vector<double> distances(shape_.vector_count);
+  std::vector<double> reductions;
+  for (const ExactNeighbor& neighbor : neighbors) {
+    const std::vector<float>& row = FindValue(canonical_vectors_.at(neighbor.id), revision);
+    for (size_t i = 0; i < distances.size(); ++i) {
+      distances[i] =
+          ComputeDistance(schema_.metric, canonical_queries_.row(query_index - own_index + i), row);
+    }
+    reductions.push_back(distances[own_index] - std::ranges::min(distances));
   }
-  return result;
+  return reductions;
 }
 
 GroundTruth LiveRowScorer::SearchWrittenRows(std::span<const KeptAnswer> answers,
@@ -226,8 +248,13 @@ void LiveRowScorer::ScoreMergedAnswer(uint32_t request_index, const KeptAnswer& 
     const double offset = max_distance - origins[i].distance;
     for (ExactNeighbor& neighbor : vectors[i].neighbors) neighbor.distance += offset;
     vectors[i].known_distance += offset;
+    if (shape_.k_per_vector == 0) continue;
+    vectors[i].distance_reductions = ComputeDistanceReductions(
+        request_index * vectors.size() + i, answer.revision, vectors[i].neighbors);
   }
-  const auto get_group_key = [&](uint64_t id) { return GetGroupKey(id, answer.revision); };
+  const auto get_group_key = [&](uint64_t id) -> std::string_view {
+    return FindValue(group_keys_.at(id), answer.revision);
+  };
   if (const auto recall =
           ComputeRequestRecall(shape_, answer.k, vectors, get_group_key, answer.ids)) {
     result.recalls.push_back({request_index, answer.k, *recall});

@@ -44,8 +44,9 @@ class LiveRowScorer {
   bool IsBaseRowEligible(uint64_t id, std::string_view tuple) const;
   // `neighbors` are the `depth` nearest of those rows for each of `queries`, or all of them.
   void SetBaseNeighbors(MatrixView queries, GroundTruth neighbors, size_t depth);
-  // For a cap. Call it for every row of the base version, after SetBaseNeighbors.
-  void AddBaseTuple(uint64_t id, std::string_view tuple);
+  // For a cap or `k_per_vector`. Call it for every row of the base version, after SetBaseNeighbors.
+  // `vector` is canonical.
+  void AddBaseRow(uint64_t id, std::span<const float> vector, std::string_view tuple);
 
   // `answers` has one element for each request, whose vectors are consecutive queries. Omits an
   // answer whose exact neighbors are unknown: one from before SetBaseNeighbors, one that needs more
@@ -55,6 +56,11 @@ class LiveRowScorer {
                            size_t thread_count) const;
 
  private:
+  // By id, each value with the revision from which it applies, in ascending order.
+  template <typename Value>
+  using ValueHistories =
+      absl::flat_hash_map<uint64_t, absl::InlinedVector<std::pair<uint64_t, Value>, 1>>;
+
   // Live from `begin_revision` until before `end_revision`.
   struct WrittenRow {
     uint64_t begin_revision = 0;
@@ -79,7 +85,9 @@ class LiveRowScorer {
   bool IsEligible(uint64_t id, std::string_view base_tuple) const;
   GroundTruth SearchWrittenRows(std::span<const KeptAnswer> answers, size_t thread_count) const;
   bool IsWritten(uint64_t id, uint64_t revision) const;
-  std::string_view GetGroupKey(uint64_t id, uint64_t revision) const;
+  // See VectorNeighbors::distance_reductions. `query_index` is that of `neighbors`.
+  std::vector<double> ComputeDistanceReductions(size_t query_index, uint64_t revision,
+                                                std::span<const ExactNeighbor> neighbors) const;
   // Adds the base rows that are live at `revision` to the written `neighbors` of a query.
   VectorNeighbors AddBaseNeighbors(size_t query_index, uint64_t revision,
                                    std::vector<ExactNeighbor> neighbors) const;
@@ -100,10 +108,10 @@ class LiveRowScorer {
   absl::flat_hash_map<uint64_t, IdState> id_states_;
   // Only under a filter: the last written key of each id and attribute index.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::string> written_keys_;
-  // Only for a cap: the keys of the written ids and of `base_neighbors_`, each from its revision
-  // on.
-  absl::flat_hash_map<uint64_t, absl::InlinedVector<std::pair<uint64_t, std::string>, 1>>
-      group_keys_;
+  // For the written ids and those of `base_neighbors_`. Only a cap needs the first, and only
+  // `k_per_vector` the second.
+  ValueHistories<std::string> group_keys_;
+  ValueHistories<std::vector<float>> canonical_vectors_;
 
   Matrix canonical_queries_;
   GroundTruth base_neighbors_;

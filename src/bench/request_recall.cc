@@ -20,16 +20,20 @@ struct Candidates {
 
 Candidates CollectCandidates(std::span<const VectorNeighbors> vectors, size_t k_per_vector) {
   Candidates candidates;
-  for (const auto& [neighbors, known_distance] : vectors) {
+  for (const auto& [neighbors, known_distance, reductions] : vectors) {
     const bool is_limited = k_per_vector > 0 && k_per_vector <= neighbors.size();
     const size_t count = is_limited ? k_per_vector : neighbors.size();
     const double max_distance = is_limited ? neighbors[count - 1].distance : HUGE_VAL;
     if (known_distance < max_distance) {
-      candidates.known_distance = std::min(candidates.known_distance, known_distance);
+      // A further row of the union may be nearer to another vector than any known row.
+      candidates.known_distance =
+          reductions.empty() ? std::min(candidates.known_distance, known_distance) : -HUGE_VAL;
     }
-    candidates.rows.insert(candidates.rows.end(), neighbors.data(), neighbors.data() + count);
-    for (const auto [distance, id] : neighbors) {
+    for (size_t i = 0; i < neighbors.size(); ++i) {
+      auto [distance, id] = neighbors[i];
       if (distance > GetTieLimit(max_distance)) break;
+      if (!reductions.empty()) distance -= reductions[i];
+      if (i < count) candidates.rows.push_back({distance, id});
       double& smallest = candidates.distance_by_id.try_emplace(id, distance).first->second;
       smallest = std::min(smallest, distance);
     }

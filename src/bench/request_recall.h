@@ -22,6 +22,9 @@ struct VectorNeighbors {
   std::vector<ExactNeighbor> neighbors;
   // `neighbors` has every eligible row up to this distance.
   double known_distance = HUGE_VAL;
+  // With `k_per_vector`: for each of `neighbors`, its distance less its smallest to any vector.
+  // Empty if these are 0.
+  std::vector<double> distance_reductions;
 };
 
 // Returns the share of the exact answer that the distinct `ids` have, or nothing if `vectors` end

@@ -30,6 +30,13 @@ TEST(RequestRecallTest, KPerVectorOmitsNearerRowsOfAnotherVector) {
   EXPECT_EQ(ComputeRecall({.k_per_vector = 1}, 5, vectors, {1, 2}), 0.5);
 }
 
+TEST(RequestRecallTest, ARowOfTheUnionHasItsSmallestDistanceToAnyVector) {
+  const std::vector<VectorNeighbors> vectors = {{{{1, 1}, {2, 2}}, 2, {0, 0}},
+                                                {{{8, 3}, {9, 4}}, 9, {0, 6}}};
+  EXPECT_EQ(ComputeRecall({.k_per_vector = 2}, 3, vectors, {1, 2, 4}), 1);
+  EXPECT_EQ(ComputeRecall({.k_per_vector = 2}, 3, vectors, {1, 2, 3}), 2.0 / 3);
+}
+
 TEST(RequestRecallTest, OnlyTheNearestRowsOfAGroupAndTheirTiesAreHits) {
   const std::vector<VectorNeighbors> vectors = {
       {{{1, 10}, {1, 11}, {2, 12}, {3, 1}, {4, 2}, {5, 20}, {6, 30}}}};

@@ -104,7 +104,8 @@ absl::Status LocalSearcher::RunScanTask(ResumableScan& scan, ShardTask& task) {
     RETURN_IF_ERROR(RunScoreTask(task));
     task.SelectLists();
   }
-  if (scan.limit != task.limit || !task.attribute_columns.empty() || scan.filter != task.filter ||
+  const bool is_resumable = task.attribute_columns.empty() && task.request_vectors.empty();
+  if (scan.limit != task.limit || !is_resumable || scan.filter != task.filter ||
       scan.estimates_errors != task.estimates_errors ||
       !std::ranges::equal(scan.query, task.vector) ||
       std::ranges::mismatch(scan.lists, task.lists).in1 != scan.lists.end()) {
@@ -112,8 +113,7 @@ absl::Status LocalSearcher::RunScanTask(ResumableScan& scan, ShardTask& task) {
     scan.estimates_errors = task.estimates_errors;
     scan.filter = task.filter;
     scan.query.assign(task.vector.begin(), task.vector.end());
-    // Only a scan without attributes is resumed.
-    scan.limit = task.attribute_columns.empty() ? task.limit : 0;
+    scan.limit = is_resumable ? task.limit : 0;
     scan.lists.clear();
   }
   for (size_t first = scan.lists.size(); first < task.lists.size(); first += kListsPerFetch) {

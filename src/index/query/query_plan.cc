@@ -200,6 +200,7 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
   for (ShardTask& task : tasks) {
     task.vector = query_.vector;
     task.attribute_columns = query_.attribute_columns;
+    task.request_vectors = query_.request_vectors;
     task.filter = query_.filter;
     task.estimates_errors = state_.measures_scans;
     pending_tasks_.push_back(&task);

@@ -26,6 +26,8 @@ struct WrittenRowResults {
   std::vector<Neighbor> rows;
   // By id, the tuples of QuerySpec::attribute_columns with all updates. May have further ids.
   absl::flat_hash_map<uint64_t, std::string> tuples;
+  // The same for QuerySpec::request_vectors.
+  absl::flat_hash_map<uint64_t, float> distance_reductions;
 };
 
 struct WrittenRowTask {

@@ -56,6 +56,8 @@ struct QuerySpec {
 
   // The attributes that the scans return with their results, as indices into pb.Codec.attributes.
   std::span<const uint32_t> attribute_columns;
+  // If not empty, the scans also return distance reductions; see distance_reduction.h.
+  std::span<const float> request_vectors;
   // If positive, `k` is only a first estimate. The scans yield this many eligible results, and the
   // plan stops at QueryPlan::Step::kAwaitDepth after each batch.
   size_t candidate_count = 0;

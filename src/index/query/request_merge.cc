@@ -4,7 +4,7 @@
 #include <functional>
 #include <limits>
 #include <queue>
-#include <tuple>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
@@ -45,7 +45,7 @@ class ResultMerger {
  private:
   void PushEntry(VectorResults& vector, size_t index) {
     const MergedResult& results = *vector.results;
-    if (index == std::min(results.ids.size(), vector.max_depth)) return;
+    if (index == results.ids.size()) return;
     heads_.emplace(results.distances[index] + vector.distance_offset, results.ids[index], &vector,
                    index);
   }
@@ -81,6 +81,35 @@ class GroupCounter {
 };
 
 }  // namespace
+
+MergedResult SelectUnionRows(const QueryPlan& plan, size_t count) {
+  // By id, the sum of the reductions and their number.
+  absl::flat_hash_map<uint64_t, std::pair<float, float>> totals;
+  for (const ShardTask& scan : plan.scans()) {
+    for (size_t i = 0; i < scan.distance_reductions.size(); ++i) {
+      auto& total = totals[scan.result.ids[i]];
+      total = {total.first + scan.distance_reductions[i], total.second + 1};
+    }
+  }
+  for (const auto [id, reduction] : plan.written_task().results.distance_reductions) {
+    totals[id] = {reduction, 1};
+  }
+  const MergedResult& candidates = plan.candidates();
+  std::vector<std::pair<Neighbor, size_t>> rows;
+  for (size_t i = 0; i < std::min(count, candidates.ids.size()); ++i) {
+    const auto [sum, scan_count] = totals[candidates.ids[i]];
+    rows.push_back(
+        {{candidates.distances[i] - sum / std::max(scan_count, 1.0F), candidates.ids[i]}, i});
+  }
+  std::ranges::sort(rows);
+  MergedResult result;
+  for (const auto& [row, index] : rows) {
+    result.ids.push_back(row.id);
+    result.distances.push_back(row.distance);
+    if (!candidates.errors.empty()) result.errors.push_back(candidates.errors[index]);
+  }
+  return result;
+}
 
 void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupCap& cap,
                         RequestAnswer& answer) {

@@ -9,7 +9,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "index/scan/merge.h"
+#include "index/query/query_plan.h"
 
 namespace flashvec {
 
@@ -17,8 +17,6 @@ struct VectorResults {
   const MergedResult* results = nullptr;
   // Adding it makes the distances of `results` comparable with those of other vectors.
   double distance_offset = 0;
-  // Only this many first `results` count.
-  size_t max_depth = SIZE_MAX;
 
   // The output. The *depth* is the number of `results` up to the last row of the answer, including
   // capped rows and those that are nearer to another vector.
@@ -47,6 +45,10 @@ struct RequestAnswer {
   // The result of EstimateCodeMissRate for the rows of all vectors together, without the cap.
   double code_miss_rate = 0;
 };
+
+// Returns the first `count` candidates of `plan`, in the order of their smallest distances to its
+// QuerySpec::request_vectors.
+MergedResult SelectUnionRows(const QueryPlan& plan, size_t count);
 
 // Overwrites `answer` and the outputs of `vectors`. The distance of an id is its smallest.
 void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupCap& cap,

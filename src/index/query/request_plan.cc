@@ -123,10 +123,14 @@ void RequestPlan::EnterNextStep() {
 void RequestPlan::MergeResults() {
   attributes_.Reset(request_.query);
   vector_results_.clear();
-  for (const QueryPlan& plan : GetPlans()) {
+  union_rows_.resize(request_.vector_count);
+  for (size_t i = 0; const QueryPlan& plan : GetPlans()) {
     attributes_.AddResults(plan);
-    vector_results_.push_back({&plan.candidates(), plan.GetDistanceOffset(),
-                               request_.k_per_vector > 0 ? request_.k_per_vector : SIZE_MAX});
+    const MergedResult* results = &plan.candidates();
+    if (request_.k_per_vector > 0 && MergesResults()) {
+      results = &(union_rows_[i++] = SelectUnionRows(plan, request_.k_per_vector));
+    }
+    vector_results_.push_back({results, plan.GetDistanceOffset()});
   }
   if (!MergesResults()) return;
   const auto get_group_key = [this](uint64_t id) { return attributes_.GetKey(id, 0); };
@@ -135,12 +139,12 @@ void RequestPlan::MergeResults() {
 }
 
 float RequestPlan::GetRadius(size_t vector_index) const {
-  const VectorResults& vector = vector_results_[vector_index];
-  if (request_.k_per_vector == 0) {
-    return static_cast<float>(answer_.radius - vector.distance_offset);
+  const size_t depth = request_.k_per_vector;
+  if (depth == 0) {
+    return static_cast<float>(answer_.radius - vector_results_[vector_index].distance_offset);
   }
-  const std::vector<float>& distances = vector.results->distances;
-  return distances.size() < vector.max_depth ? HUGE_VALF : distances[vector.max_depth - 1];
+  const std::vector<float>& distances = plans_[vector_index]->candidates().distances;
+  return distances.size() < depth ? HUGE_VALF : distances[depth - 1];
 }
 
 void RequestPlan::ResumePlans() {

@@ -23,6 +23,7 @@ struct RequestSpec {
   QuerySpec query;
   size_t vector_count = 1;
   // If positive, the answer has only rows that are among this many nearest of some vector.
+  // Several vectors then need to be the QuerySpec::request_vectors too.
   size_t k_per_vector = 0;
   // If positive, the most rows with one value of the first of QuerySpec::attribute_columns.
   size_t max_per_group = 0;
@@ -99,6 +100,8 @@ class RequestPlan {
   Eligibility eligibility_;
   // At least one for each vector.
   std::vector<std::unique_ptr<QueryPlan>> plans_;
+  // With `k_per_vector`, the result of SelectUnionRows for each vector.
+  std::vector<MergedResult> union_rows_;
   std::vector<VectorResults> vector_results_;
   ResultAttributes attributes_;
   RequestAnswer answer_;

@@ -71,10 +71,13 @@ struct ShardTask {
   ScanStatistics statistics;
 
   // Those of the QuerySpec. The scan sets one of `tuples` for each id of `result`, unless there are
-  // no `attribute_columns`.
+  // no `attribute_columns`, and one of `distance_reductions`, unless there are no
+  // `request_vectors`.
   std::span<const float> vector;
   std::span<const uint32_t> attribute_columns;
+  std::span<const float> request_vectors;
   TupleVector tuples;
+  std::vector<float> distance_reductions;
 };
 
 // The `limit` of a scan whose lists have `weight` of the `total_weight` of a query's lists.

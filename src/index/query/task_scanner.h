@@ -3,6 +3,7 @@
 #include <span>
 
 #include "index/query/shard_task.h"
+#include "index/scan/distance_reduction.h"
 #include "index/scan/shard_scanner.h"
 #include "index/scan/tuple_collector.h"
 
@@ -14,11 +15,13 @@ class TaskScanner {
   void Reset(const Codec& codec, const ShardTask& task) {
     scanner_.Reset(codec, task.vector, task.limit, task.filter, task.estimates_errors);
     collector_.Reset(codec, task.attribute_columns);
+    reductions_.Reset(codec, task.vector, task.request_vectors, task.filter);
   }
 
   void Scan(std::span<const char> list, std::span<const char> next_data = {}) {
     scanner_.Scan(list, next_data);
     collector_.AddList(list);
+    reductions_.AddList(list);
   }
 
   // Sets the outputs of `output`, which may be `task`.
@@ -28,16 +31,19 @@ class TaskScanner {
       scanner_.ComputeStatistics(task.lists, output.result, output.statistics);
     }
     collector_.CollectTuples(output.result.ids, output.tuples);
+    reductions_.CollectReductions(output.result.ids, output.distance_reductions);
   }
 
   void ReleaseEntries() {
     scanner_.ReleaseEntries();
     collector_.ReleaseLists();
+    reductions_.ReleaseLists();
   }
 
  private:
   ShardScanner scanner_;
   TupleCollector collector_;
+  ReductionCollector reductions_;
 };
 
 }  // namespace flashvec

@@ -3,18 +3,15 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include <utility>
 #include <vector>
 
 #include <absl/log/check.h>
 
-#include "index/encoding/index_space.h"
 #include "index/encoding/list_layout.h"
-#include "index/encoding/raw_encoding.h"
 #include "index/encoding/residual_error.h"
-#include "index/encoding/residual_scorer.h"
 #include "index/scan/entry_filter.h"
 #include "index/scan/entry_selector.h"
+#include "index/scan/list_scorer.h"
 #include "util/prefetch.h"
 
 namespace flashvec {
@@ -60,8 +57,6 @@ bool ShouldCountRejectedRows(const EntrySelector& eligible, const EntrySelector&
 
 struct ShardScanner::State {
   const Codec* codec = nullptr;
-  std::vector<float> query;
-  std::vector<float> mapped_query;
   size_t limit = 0;
   const CodeFilter* filter = nullptr;
   bool estimates_errors = false;
@@ -71,8 +66,7 @@ struct ShardScanner::State {
   EntryFilter entry_filter;
   // With a filter: the other entries of the lists that have an eligible one.
   EntrySelector rejected_entries;
-  ResidualScorer residual_scorer;
-  const Codec* scorer_codec = nullptr;  // Of its last Reset in this query.
+  ListScorer scorer;
   EntrySelector selector;
 };
 
@@ -86,14 +80,13 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
   CHECK_EQ(query.size(), codec.dimension());
   CHECK_GE(limit, 1U);
   state_->codec = &codec;
-  state_->query.assign(query.begin(), query.end());
+  state_->scorer.Reset(query);
   state_->limit = limit;
   state_->filter = filter;
   state_->estimates_errors = estimates_errors;
   state_->error_models.clear();
   state_->factors.clear();
   state_->rejected_entries.Reset(codec.id_bits());
-  state_->scorer_codec = nullptr;
   state_->selector.Reset(codec.id_bits());
 }
 
@@ -109,25 +102,17 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   }
   if (entry_count == 0) return;
   float* distances = state_->selector.ReserveDistances(header.entry_count);
-  if (codec.encoding() == kResidualEncoding) {
-    if (std::exchange(state_->scorer_codec, &codec) != &codec) {
-      state_->residual_scorer.Reset(
-          codec, codec.index_space().MapQuery(state_->query, state_->mapped_query));
+  state_->scorer.ScoreList(codec, header, list.data(), next_data, distances);
+  if (state_->estimates_errors && codec.encoding() == kResidualEncoding) {
+    state_->error_models.emplace_back(codec, list.data(), state_->scorer.scratch());
+    std::vector<uint32_t>& factors = state_->factors;
+    const size_t first = factors.size();
+    factors.resize(first + header.entry_count);
+    ReadResidualFactors(codec, list.data(), std::span(factors).subspan(first));
+    for (size_t i = 0; state_->filter != nullptr && i < entry_count; ++i) {
+      factors[first + i] = factors[first + state_->entry_filter.positions()[i]];
     }
-    state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
-    if (state_->estimates_errors) {
-      state_->error_models.emplace_back(codec, list.data(), state_->residual_scorer.scratch());
-      std::vector<uint32_t>& factors = state_->factors;
-      const size_t first = factors.size();
-      factors.resize(first + header.entry_count);
-      ReadResidualFactors(codec, list.data(), std::span(factors).subspan(first));
-      for (size_t i = 0; state_->filter != nullptr && i < entry_count; ++i) {
-        factors[first + i] = factors[first + state_->entry_filter.positions()[i]];
-      }
-      factors.resize(first + entry_count);
-    }
-  } else {
-    ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
+    factors.resize(first + entry_count);
   }
   if (state_->filter != nullptr) {
     float* rejected_distances = state_->rejected_entries.ReserveDistances(header.entry_count);

@@ -39,11 +39,19 @@ struct Query {
   // A node is usually only milliseconds behind. The wait leaves the client time for another node.
   Duration GetMaxCatchUpWait() const { return (deadline - arrival_time) / 4; }
 
-  // Also has the filter and the attribute columns.
+  // See QuerySpec::request_vectors.
+  std::span<const float> GetRequestVectors() const {
+    if (request.k_per_vector() == 0 || request.vector_count() < 2) return {};
+    return request.query();
+  }
+
+  // Also has the filter, the attribute columns and the request vectors.
   pb::ShardRequest CreateShardRequest(std::span<const float> vector) const {
     pb::ShardRequest result;
     result.mutable_query()->Assign(vector.begin(), vector.end());
     result.mutable_attribute_columns()->Assign(attribute_columns.begin(), attribute_columns.end());
+    const std::span<const float> request_vectors = GetRequestVectors();
+    result.mutable_request_vectors()->Assign(request_vectors.begin(), request_vectors.end());
     if (filter == nullptr) return result;
     *result.mutable_filter() = request.filter();
     result.set_revision(filter->revision());

@@ -42,6 +42,8 @@ void WriteTaskInput(const ShardTask& task, bool is_scan, auto& message) {
 
 absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, ShardTask& task) {
   if (response.distances_size() != response.ids_size() ||
+      (is_scan && response.distance_reductions_size() !=
+                      (task.request_vectors.empty() ? 0 : response.ids_size())) ||
       (!is_scan && response.primary_counts_size() != response.ids_size()) ||
       (!is_scan && task.filter != nullptr &&
        response.eligible_shares_size() != response.ids_size())) {
@@ -52,6 +54,8 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
     if (task.threshold) task.SetSelectedLists(UnpackBlockIds<ListId>(response.list_ids()));
     task.result.ids.assign(response.ids().begin(), response.ids().end());
     task.result.distances.assign(response.distances().begin(), response.distances().end());
+    task.distance_reductions.assign(response.distance_reductions().begin(),
+                                    response.distance_reductions().end());
     task.result.is_truncated = response.is_truncated();
     task.result.errors.assign(response.errors().begin(), response.errors().end());
     task.statistics.first_list_indices.assign(response.first_list_indices().begin(),

@@ -88,7 +88,8 @@ RequestSpec CreateRequestSpec(const Query& query) {
                     .is_shard_local = is_shard_local,
                     .filter = query.filter.get(),
                     .writes = GetWriteEffects(query),
-                    .attribute_columns = query.attribute_columns},
+                    .attribute_columns = query.attribute_columns,
+                    .request_vectors = query.GetRequestVectors()},
           .vector_count = GetVectorCount(request),
           .k_per_vector = request.k_per_vector(),
           .max_per_group = request.max_per_group()};

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "index/routing/centroid_kernels.h"
+#include "index/scan/distance_reduction.h"
 #include "serve/delta/version_delta.h"
 #include "serve/shard/row_lookup.h"
 #include "util/hash.h"
@@ -147,8 +148,14 @@ Task<absl::Status> SearchUpdatedRows(ShardSearcher& searcher, const Query& query
     matches.resize(count);
   };
   CO_RETURN_IF_ERROR(co_await RunForRows(searcher, query, rows.size(), find_matches));
+  const RowReductionScorer scorer(query.pinned.data().codec(), request.query(),
+                                  request.request_vectors());
   for (const auto& [neighbor, row] : matches) {
     results.rows.push_back(neighbor);
+    if (!request.request_vectors().empty()) {
+      results.distance_reductions[row->id] =
+          scorer.ComputeReduction(row->GetVector(), neighbor.distance);
+    }
     if (request.attribute_columns().empty()) continue;
     results.tuples[row->id] = CreateResultTuple(row->id, row->GetTuple(), /*row_revision=*/0,
                                                 request, query.pinned.delta->updates);

@@ -22,10 +22,12 @@ Task<absl::Status> SearchRemotely(PeerClient& peers, ShardScope scope,
   const CallResult result =
       co_await peers.CallShard(scope, pb::NODE_METHOD_SEARCH_WRITTEN_ROWS, request, response);
   CO_RETURN_IF_ERROR(result.status);
-  if (response.distances_size() != response.ids_size()) {
-    co_return absl::InternalError(absl::StrFormat("shard %d returned %d ids and %d distances",
-                                                  scope.shard, response.ids_size(),
-                                                  response.distances_size()));
+  const bool has_reductions = !request.request_vectors().empty();
+  if (response.distances_size() != response.ids_size() ||
+      (has_reductions && response.distance_reductions_size() != response.ids_size())) {
+    co_return absl::InternalError(absl::StrFormat(
+        "shard %d returned %d ids, %d distances and %d distance_reductions", scope.shard,
+        response.ids_size(), response.distances_size(), response.distance_reductions_size()));
   }
   TupleVector tuples;
   if (!request.attribute_columns().empty() &&
@@ -38,6 +40,8 @@ Task<absl::Status> SearchRemotely(PeerClient& peers, ShardScope scope,
   for (int i = 0; i < response.ids_size(); ++i) {
     results.rows.push_back({response.distances(i), response.ids(i)});
     if (tuples.size() > 0) results.tuples[response.ids(i)] = tuples.GetTuple(i);
+    if (!has_reductions) continue;
+    results.distance_reductions[response.ids(i)] = response.distance_reductions(i);
   }
   co_return absl::OkStatus();
 }

@@ -104,6 +104,7 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
       task.result = std::move(output.result);
       task.statistics = std::move(output.statistics);
       task.tuples = std::move(output.tuples);
+      task.distance_reductions = std::move(output.distance_reductions);
     } else {
       select_results(task);
     }

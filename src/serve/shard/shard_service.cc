@@ -69,6 +69,8 @@ ResponseTask SearchWrittenRows(ShardSearcher& searcher, ShardScope scope,
     response.add_ids(id);
     response.add_distances(distance);
     if (!results.tuples.empty()) response.mutable_attribute_tuples()->append(results.tuples.at(id));
+    if (request.request_vectors().empty()) continue;
+    response.add_distance_reductions(results.distance_reductions.at(id));
   }
   co_return response;
 }
@@ -81,6 +83,11 @@ absl::StatusOr<ShardTask> CreateTask(const Codec& codec, const pb::ShardRequest&
         "query has dimension %d and limit is %d; expected dimension %d and a positive limit",
         input.query_size(), input.limit(), codec.dimension()));
   }
+  if (request.request_vectors_size() % input.query_size() != 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "request_vectors has %d components; expected a multiple of the dimension %d",
+        request.request_vectors_size(), codec.dimension()));
+  }
   for (const uint32_t column_index : request.attribute_columns()) {
     if (std::cmp_less(column_index, codec.ToProto().attributes_size())) continue;
     return absl::InvalidArgumentError(
@@ -91,7 +98,8 @@ absl::StatusOr<ShardTask> CreateTask(const Codec& codec, const pb::ShardRequest&
                  .limit = input.limit(),
                  .filter = filter,
                  .vector = input.query(),
-                 .attribute_columns = request.attribute_columns()};
+                 .attribute_columns = request.attribute_columns(),
+                 .request_vectors = request.request_vectors()};
   const ScoreThreshold threshold{input.max_score(), input.max_list_count()};
   if (threshold.max_list_count > 0) task.threshold = threshold;
   if (has_lists) {
@@ -122,6 +130,8 @@ void WriteScanOutput(const ShardTask& task, pb::ShardResponse& response) {
   response.mutable_measured_shares()->Assign(measured_shares.begin(), measured_shares.end());
   response.mutable_rejected_counts()->Assign(rejected_counts.begin(), rejected_counts.end());
   if (!task.attribute_columns.empty()) response.set_attribute_tuples(task.tuples.bytes);
+  response.mutable_distance_reductions()->Assign(task.distance_reductions.begin(),
+                                                 task.distance_reductions.end());
 }
 
 ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod method,

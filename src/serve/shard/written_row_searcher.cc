@@ -6,6 +6,7 @@
 #include <absl/log/check.h>
 
 #include "index/attributes/attribute_tuple.h"
+#include "index/scan/distance_reduction.h"
 #include "serve/delta/version_delta.h"
 
 namespace flashvec {
@@ -72,8 +73,12 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
     CO_RETURN_IF_ERROR(
         co_await offloader_.RunComputation(search_slice, scope.priority, scope.deadline));
   }
+  const RowReductionScorer scorer(scope.data().codec(), request.query(), request.request_vectors());
   search->VisitResults([&](float distance, const WrittenRow& row) {
     results.rows.push_back({distance, row.id});
+    if (!request.request_vectors().empty()) {
+      results.distance_reductions[row.id] = scorer.ComputeReduction(row.GetVector(), distance);
+    }
     if (request.attribute_columns().empty()) return;
     results.tuples[row.id] = CreateResultTuple(row.id, row.GetTuple(), row.revision, request,
                                                scope.pinned.delta->updates);
