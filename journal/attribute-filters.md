@@ -3,7 +3,7 @@
 Over-fetching for a category with 10% of the items gave a recall of 0.38 at k = 15,000. A filter inside the search
 must choose its lists before any read, and keep the promise also if its rows are far from the query. The goals were
 1.8 times the unfiltered bytes at 50%, 5 times at 10%, and 15% for three attributes.
-[docs/filters.md](../docs/filters.md) has the final figures. Below, k is 1,000 to 3,000 and the target 0.9. `topic`
+[docs/reference/filters.md](../docs/reference/filters.md) has the final figures. Below, k is 1,000 to 3,000 and the target 0.9. `topic`
 selects k-means cells, `region` a cap of the sphere, and `norm` the shortest rows.
 
 ## First design: scale the count, then check it (1d94962, removed by 42d5d16)

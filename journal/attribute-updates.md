@@ -57,6 +57,6 @@ up and read 1,996 lists instead of 277, so the saving is six.
 Some builds leave the id index in the store. I allowed lookups there too, at a higher price, but one update then failed every selective filter that
 it met during an outage of the store. A scan as the fallback would give other ids for the same revision. Such versions now always scan.
 
-[docs/filters.md](../docs/filters.md#measurements) has the figures. The roofline of a warm query is its lists plus one distance for each
+[docs/reference/filters.md](../docs/reference/filters.md#measurements) has the figures. The roofline of a warm query is its lists plus one distance for each
 matching update. With 26% of the rows updated, a filter for 10% also finds too few matches in its lists and reads twice as many.
 Written rows once hid such a shortfall, at a recall of 0.70, so those lists are now judged by their own results. The distances are linear in the updates, which is why the limit exists; cells like those of written rows would remove it.

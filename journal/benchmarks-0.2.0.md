@@ -3,8 +3,8 @@
 Unless a row says otherwise: an index built with `--k-range 1000:3000` and default settings, the list
 cache off, unseen queries, k uniform in 1,000 to 3,000, and mean recall of at least 0.90. CPU time is
 user plus system time of the node processes. MB is 10^6 bytes. [benchmarks/](../benchmarks/README.md)
-describes `sift` (10.8M × 128) and `text` (2.15M × 64). [recall.md](../docs/recall.md) and
-[building.md](../docs/building.md) have the figures for recall and for builds.
+describes `sift` (10.8M × 128) and `text` (2.15M × 64). [recall.md](../docs/internals/calibration.md) and
+[building.md](../docs/internals/build-pipeline.md) have the figures for recall and for builds.
 
 **Goodput** is the highest answered rate that holds the service level for 60 s: a mean of at most 8 ms,
 and 99.9% of requests answered within 20 ms. Load is open-loop and Poisson, popularity is Zipf(0.9),

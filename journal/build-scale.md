@@ -105,7 +105,7 @@ because consecutive partitions share only half of their owners.
 ## 200 billion again
 
 `scale_benchmark` at 412d4b6 with the benchmark's changes of ba6bef4, on quiet 8-core VMs;
-[building.md](../docs/building.md#cost-and-scale) has the results. With
+[building.md](../docs/internals/build-pipeline.md#cost-and-scale) has the results. With
 three copies the process reached 17.2 GiB in the shuffle after `spill` and 18.1 GiB in `pack`, over the goal of 16, of which
 about 2 GiB is the profiled build. The planner held a stage's segment references twice while it parsed the summaries. It now
 parses them in batches, and **that change is unmeasured**. Planning one stage took up to 137 s. Two runs filled their 24 GB
@@ -114,7 +114,7 @@ disk at `pack` or just after it, and the outputs of some finished stages were de
 ## With the id index and twelve trials
 
 The 14 TB for each node above were an error of the benchmark, whose partition graph had other list counts than its shards. It now reports
-1,150 bytes per vector, and `tests/test_scale_benchmark.py` runs it. [building.md](../docs/building.md#cost-and-scale) has two runs from shortly before 95253d47, neither of which ended.
+1,150 bytes per vector, and `tests/test_scale_benchmark.py` runs it. [building.md](../docs/internals/build-pipeline.md#cost-and-scale) has two runs from shortly before 95253d47, neither of which ended.
 That of 200 billion filled its 24 GB disk in `verify`. That of 20 billion was stopped while it repeated the training: its profile build, of 300,000 rows
 on 40 nodes, had failed calibration three times and raised the precision. The cause of that is unknown. Its rates come from a machine with four runnable threads for each core.
 

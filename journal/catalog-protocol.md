@@ -4,7 +4,7 @@
 
 Fault histories showed commands that exited with 0 and were then ignored by a cut-off node, lost with etcd,
 or run twice. The catalog lived in etcd with a trailing copy in the store, and each fault had its own patch.
-[docs/catalog.md](../docs/catalog.md) has the result; this file has the choices.
+[docs/internals/catalog.md](../docs/internals/catalog.md) has the result; this file has the choices.
 
 ## Options
 

@@ -5,7 +5,7 @@
 A block-level clone of a node's machine has a new boot id and the same state directory, exactly like the machine after a
 power failure. It therefore inherited the vote. With members `a`, `b` and `c`, the clone of `a` and `b` acknowledged a
 denial, while the original `a` and `c` were cut off and renewed each other's leases. `tests/test_cloned_nodes.py` shows
-0.4.0 returning the denied id. [docs/catalog.md](../docs/catalog.md#reboots-and-clones) has the result.
+0.4.0 returning the denied id. [docs/internals/catalog.md](../docs/internals/catalog.md#reboots-and-clones) has the result.
 
 ## What is impossible
 

@@ -34,7 +34,7 @@ rollback version in place, and can replace only the version that it rebuilds.
 | etcd | 102 conditions and 103 writes at most, of 128. Paged reads are pinned to one revision. A cancelled or broken watch restarts from a snapshot. A lease counts from the time of its request |
 | Arrow on S3 | Listings follow continuation tokens. Deletions recreate the parent's marker object, and the last deletion of a build removes those with its prefix. A short response is not reported, but every range has a checksum |
 | io_uring | The reads in flight never exceed the submission queue, so the completion queue cannot overflow. A short or failed read is a damaged list. A low `RLIMIT_MEMLOCK` only loses the registered buffers |
-| systemd | `systemd-analyze verify` accepts all six units. The commands of docs/deployment.md and every `ExecStart` line ran on one host as the user `flashvec`, with TLS and MinIO, in reverse order of their dependencies. They have not run under systemd itself, so its `Protect*` settings are untested |
+| systemd | `systemd-analyze verify` accepts all six units. The commands of docs/guides/deployment.md and every `ExecStart` line ran on one host as the user `flashvec`, with TLS and MinIO, in reverse order of their dependencies. They have not run under systemd itself, so its `Protect*` settings are untested |
 
 ## Tasks that hold the router
 

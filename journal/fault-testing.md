@@ -61,7 +61,7 @@ concurrent faults on random processes, and three of them repeatedly deleted all 
 
 Eight nodes (4 cores, 2 serving threads, unthrottled drive files, list cache on), three control hosts, four
 workers, MinIO and a client, all VMs with a round trip of a few milliseconds. They were deployed from
-`docs/deployment.md` with TLS and tokens, but without systemd. That page gave every host an etcd member and
+`docs/guides/deployment.md` with TLS and tokens, but without systemd. That page gave every host an etcd member and
 the admin token, and now has a host list for each role. The network rules out the 20 ms service level, so
 the deadline here is 100 ms and the mean limit 30 ms. Ten-second trials on 1M vectors held that at 3,000
 queries/s and narrowly missed it at 4,000.
@@ -158,7 +158,7 @@ that it has since become, whether it resumes or is cancelled.
 
 Nine nodes (4 cores, 2 serving threads, reference drives, a 16 MiB list cache), three control hosts, three
 workers, MinIO and two or three clients, all VMs. Credentials and configuration came from the commands of
-`docs/deployment.md`, with TLS and tokens everywhere, but without systemd. Snapshots have 200,000 vectors.
+`docs/guides/deployment.md`, with TLS and tokens everywhere, but without systemd. Snapshots have 200,000 vectors.
 
 Beside `tests/history`, a recorder that is not in the repository used two more indexes:
 

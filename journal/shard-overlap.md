@@ -66,7 +66,7 @@ only 4 groups each. They also removed the need for 12 partitions per shard, whic
 a `text` query from 50 to 65 at k = 1,000.
 
 Training on 192 groups with weights by difficulty, and balancing by estimated cost, changed the coverage by
-under 1% and the balance not at all. [docs/sharding.md](../docs/sharding.md) has the shipped design by overlap
+under 1% and the balance not at all. [docs/internals/sharding.md](../docs/internals/sharding.md) has the shipped design by overlap
 and sample size.
 
 ## When the home is enough

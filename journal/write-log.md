@@ -68,7 +68,7 @@ All ran on three cores of an overloaded VM. `log_benchmark`, one run, in ms:
 A commit is within the noise of the bare write, which is the roofline: 240,000 rows/s for one index on MinIO, and 11 ms
 for an acknowledgement with group commit. Replay is 12 times as fast as writing.
 
-The cluster's figures are in `docs/write-log.md`. Its best medians of 33 to 58 ms are three to five times that roofline, with
+The cluster's figures are in `docs/internals/write-log.md`. Its best medians of 33 to 58 ms are three to five times that roofline, with
 all processes competing for the three cores. The runs at a load average over 120 miss the goal of 140 ms in four of six
 cases, and that of 1 s in one. They also used a later build and a smaller index, so they do not show that the load alone is the
 cause. No idle machine was measured.

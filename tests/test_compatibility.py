@@ -114,7 +114,7 @@ def read_attribute(stream):
 
 
 def read_stored_rows(store, manifest):
-    """Returns the vectors and the attributes in the order of the ids; see docs/format.md."""
+    """Returns the vectors and the attributes in id order; see docs/internals/format.md."""
     reference = manifest.stored_rows.snapshot
     data = (store / reference.key).read_bytes()[reference.offset :][: reference.size]
     rows = {}

@@ -120,7 +120,7 @@ def test_every_client_can_query_a_canary(cluster, dataset):
 
 
 def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, dataset, tmp_path):
-    tutorial = (REPOSITORY / "docs/tutorial.md").read_text()
+    tutorial = (REPOSITORY / "docs/guides/tutorial.md").read_text()
     (job,) = re.findall(r"```sh\n([^`]*--canary-queries[^`]*)\n```", tutorial)
     paths = {
         "items": dataset.base_path,

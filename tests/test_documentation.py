@@ -47,7 +47,7 @@ def test_readme_commands_run_as_written(tmp_path):
 
 
 def run_page(name, directory):
-    text = (REPOSITORY / "docs" / name).read_text()
+    text = (REPOSITORY / "docs/guides" / name).read_text()
     commands = [
         code if language == "sh" else f"{sys.executable} - <<'END'\n{code}END\n"
         for language, code in re.findall(r"```(sh|python)\n(.*?)```", text, re.S)
@@ -76,7 +76,7 @@ def test_recipe_runs_as_written(tmp_path, name):
 
 def test_every_command_is_in_the_manual():
     commands = re.findall(r"^  ([a-z][a-z-]+) ", run_flashvec("--help").stdout, re.M)
-    manual = (REPOSITORY / "docs/cli.md").read_text()
+    manual = (REPOSITORY / "docs/reference/cli.md").read_text()
     assert "export-ids" in commands
     assert [command for command in commands if not re.search(f"`{command}[ `]", manual)] == []
 
@@ -90,6 +90,6 @@ def test_relative_links_resolve(page):
 def test_pages_that_the_source_names_exist():
     sources = [path for pattern in ("*.cc", "*.h") for path in (REPOSITORY / "src").rglob(pattern)]
     text = "".join(path.read_text() for path in sources)
-    names = set(re.findall(r"(?:docs|journal)/[a-z-]+\.md", text))
-    assert "docs/format.md" in names
+    names = set(re.findall(r"(?:docs|journal)/[a-z/-]+\.md", text))
+    assert "docs/internals/format.md" in names
     assert [name for name in sorted(names) if not (REPOSITORY / name).exists()] == []

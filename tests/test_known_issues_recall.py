@@ -1,4 +1,4 @@
-"""Open bugs of the recall promise; see docs/known-issues.md."""
+"""Open bugs of the recall promise; see docs/reference/known-issues.md."""
 
 import contextlib
 import itertools

@@ -1,4 +1,4 @@
-"""Open bugs after a restore of etcd or a backup; see docs/known-issues.md."""
+"""Open bugs after a restore of etcd or a backup; see docs/reference/known-issues.md."""
 
 import shutil
 import signal

@@ -21,7 +21,7 @@ RESOURCES = [
     for resource in yaml.safe_load_all((DIRECTORY / name).read_text())
 ]
 WORKLOADS = [resource for resource in RESOURCES if "template" in resource.get("spec", {})]
-MANUAL = (REPOSITORY / "docs/kubernetes.md").read_text()
+MANUAL = (REPOSITORY / "docs/guides/kubernetes.md").read_text()
 # The keys of each source of a volume.
 SOURCE_FILE_NAMES = {
     "flashvec-config": ["cluster.toml"],

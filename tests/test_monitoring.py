@@ -118,7 +118,7 @@ def test_alerts_dashboard_and_manual_match_the_exported_metrics(cluster, dataset
         assert list_names((REPOSITORY / path).read_text()) <= list_names(series)
     # The alert on missed deadlines selects this bucket by its text.
     assert 'le="0.02"' in series
-    manual = (REPOSITORY / "docs/monitoring.md").read_text()
+    manual = (REPOSITORY / "docs/reference/monitoring.md").read_text()
     assert list_names(manual) == list_names(series)
     assert [
         event for event in re.findall(r'event="(\w+)"', series) if f"`{event}`" not in manual

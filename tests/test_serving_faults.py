@@ -1,4 +1,4 @@
-"""Seeded fault schedules under load, checked against the promises of docs/guarantees.md.
+"""Seeded fault schedules under load, checked against the promises of docs/reference/guarantees.md.
 
 FLASHVEC_FAULT_SEED selects another schedule order, other targets and other operator actions.
 """

@@ -1,4 +1,4 @@
-"""Seeded fault schedules under writes, checked against the promises of docs/writes.md.
+"""Seeded fault schedules under writes, checked against the promises of docs/guides/writing.md.
 
 FLASHVEC_FAULT_SEED selects another schedule order, other targets and other writes.
 """

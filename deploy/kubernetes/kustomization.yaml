@@ -1,4 +1,5 @@
-# See docs/kubernetes.md. The host names in cluster.toml, node.yaml and the certificate have the namespace.
+# See docs/guides/kubernetes.md.
+# The host names in cluster.toml, node.yaml and the certificate have the namespace.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: flashvec

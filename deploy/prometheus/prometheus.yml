@@ -1,4 +1,4 @@
-# An example for the cluster of docs/deployment.md. The alert rules rely on the two job names.
+# For the cluster of docs/guides/deployment.md. The alert rules rely on the two job names.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -20,7 +20,7 @@ named it, the other members must evict it first; with one or two members, change
 registered since etcd lost its data does not serve while etcd is full.
 
 **Remaining.** If etcd also loses its data before the copy starts, the evidence is lost, as is
-[that of any restart that only etcd recorded](../../docs/catalog.md#one-vote-for-each-node-id).
+[that of any restart that only etcd recorded](../../docs/internals/catalog.md#one-vote-for-each-node-id).
 
 **Tests.** `test_later_copy_gets_no_vote_beside_an_unrecorded_restart`, and
 `CatalogSimulationTest.NoUnrecordedProcessServesWithoutAnAcknowledgedChange`, which also finds the bug when the key is deleted.

@@ -34,7 +34,7 @@ replacement, so a process that the cluster record lists as removed holds no leas
 **Redesign.** Further testers (models) showed that a copy joined unchecked while etcd was empty, and
 [two](snapshot-hides-current-process.md) [more](moved-cluster-refuses-late-nodes.md) gaps. All had one cause:
 quorums counted ids, and safety rested on one check at the start, against an etcd that may be old. Now the cluster record
-[names the process that votes](../../docs/catalog.md#one-vote-for-each-node-id), and every lease and acknowledgement checks
+[names the process that votes](../../docs/internals/catalog.md#one-vote-for-each-node-id), and every lease and acknowledgement checks
 that name. A process that may be running loses its vote through the ordinary eviction, whose joint quorum was already
 simulated. This deleted the admission check, the list of removed incarnations, the fencing state of a starting node and
 the peers' lists of replaced processes. An empty replacement joins without `remove-node` again, as in 0.3.0, and a node

@@ -7,6 +7,6 @@
 **Cause.** That fix unpublishes the tag. Untagged requests then return only to the embedding space that they left, which cannot be compared
 because the store has lost the version.
 
-**Open.** No fix was tried. `publish VERSION --allow-space-change` is the [documented way](../../docs/models.md#change-the-model) to move refused callers.
+**Open.** No fix was tried. `publish VERSION --allow-space-change` is the [documented way](../../docs/guides/models.md#change-the-model) to move refused callers.
 
 **Test.** The expected failure `test_untagged_requests_reach_a_rebuilt_index_that_the_backup_lacks`.

@@ -3,7 +3,7 @@
 Open. Found by an independent tester of serving fixes (a model). 0.3.0 has it too.
 
 **Symptom.** A node got SIGTERM while it was loading a version and its packets to S3 were dropped. It exited after 196 s, although
-[operations.md](../../docs/operations.md) states up to 65 s. With no load pending, it exited after 1.3 s.
+[operations.md](../../docs/guides/operations.md) states up to 65 s. With no load pending, it exited after 1.3 s.
 
 **Cause.** From the code, without a stack trace: the shutdown joins the threads of `ObjectLoader` and `ShardLoader`, which see their stop token only
 between reads. `ObjectStore` and its S3 retry strategy take no stop token, so a stalled request uses all `store.s3_max_attempts` attempts of

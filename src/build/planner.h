@@ -1,5 +1,5 @@
 // Turns a build into a sequence of stages of independent, deterministic tasks; see
-// docs/building.md. A scheduler drives it as follows:
+// docs/internals/build-pipeline.md. A scheduler drives it as follows:
 //
 //   1. Call PlanNextStage with the results of all complete stages.
 //   2. If the plan has a manifest, the version is verified, calibrated and ready to publish.

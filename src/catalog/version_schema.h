@@ -1,5 +1,5 @@
 // A version's schema is the part of its summary that callers depend on: the metric, the dimension,
-// the recall promise, the attributes and the kind of ids. See docs/models.md.
+// the recall promise, the attributes and the kind of ids. See docs/guides/models.md.
 #pragma once
 
 #include <cstdint>

@@ -9,7 +9,7 @@ flashvec_add_module(cli
   nlohmann_json::nlohmann_json prometheus-cpp::core tomlplusplus::tomlplusplus)
 target_compile_definitions(flashvec_cli PUBLIC CLI11_COMPILE)
 target_compile_definitions(cli_test PRIVATE
-  FLASHVEC_CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/configuration.md")
+  FLASHVEC_CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/reference/configuration.md")
 
 add_executable(flashvec main.cc)
 target_link_libraries(flashvec PRIVATE flashvec_cli)

@@ -1,5 +1,5 @@
 // Runs the planner, the scheduler and all code that holds data of the whole index on the synthetic
-// metadata of a very large build, and projects the time of that build; see docs/building.md.
+// metadata of a very large build, and projects its time; see docs/internals/build-pipeline.md.
 //
 //   scale_benchmark --directory /dev/shm/scale --vectors 2e9
 #include <fcntl.h>

@@ -1,5 +1,5 @@
 // Decides which files a command reads. Every visible file that a pattern names is read, has an
-// auxiliary name, is excluded by the caller, or is an error; see docs/input.md.
+// auxiliary name, is excluded by the caller, or is an error; see docs/reference/input.md.
 #pragma once
 
 #include <span>

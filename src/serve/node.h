@@ -1,5 +1,5 @@
 // A serving node: drives, listeners and one event loop per thread. Every node coordinates the
-// queries that it receives and searches its shards for other nodes; see docs/architecture.md.
+// queries that it receives and searches its shards for its peers (docs/internals/architecture.md).
 #pragma once
 
 #include <cstddef>

@@ -1,5 +1,5 @@
 // The leading controller's part of the write path: it commits the calls that have queued for each
-// index as one segment, and sends that to the nodes. See docs/writes.md.
+// index as one segment, and sends that to the nodes. See docs/guides/writing.md.
 //
 // The store alone orders the segments. Leadership matters only for the nodes' freshness: a leader
 // acknowledges writes for kLeaseDuration after etcd has last confirmed it, so a successor that

@@ -1,4 +1,4 @@
-// The bytes of one object of a write log; see docs/format.md. Errors are DATA_LOSS.
+// The bytes of one object of a write log; see docs/internals/format.md. Errors are DATA_LOSS.
 #pragma once
 
 #include <cstddef>

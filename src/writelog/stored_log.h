@@ -1,4 +1,4 @@
-// The objects of one write log; see docs/format.md. Calls block, and return the errors of
+// The objects of one write log; see docs/internals/format.md. Calls block, and return the errors of
 // log_reader.h.
 //
 // A segment's key is the revision that precedes it, so only one writer can extend a given prefix.

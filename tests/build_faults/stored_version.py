@@ -1,4 +1,4 @@
-"""Reads a stored version as docs/format.md specifies it, with none of the engine's code."""
+"""Reads a stored version as docs/internals/format.md specifies it, without the engine's code."""
 
 import struct
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""Records two histories of a cluster of 23 machines under load and faults; see docs/guarantees.md.
+"""Records two histories of 23 machines under faults; see docs/internals/contributing.md.
 
 `prepare` writes the credentials. `run`, on all machines at about the same time, starts the
 machine's process and injects its faults. On the two clients it writes DIRECTORY/history.jsonl and

@@ -1,1 +1,1 @@
-"""Records what clients send and receive, and checks the record against docs/guarantees.md."""
+"""Records what clients send and receive, and checks it against docs/reference/guarantees.md."""

@@ -15,7 +15,7 @@ from history.events import RAW_CLIENT_PREFIX, History, Search
 from history.switch_order import Switch, find_unexplained_search
 from history.workload import ID_STRIDE, QUERY_COUNT
 
-# The errors that docs/api.md allows for a valid request.
+# The errors that docs/reference/api.md allows for a valid request.
 TRANSIENT_CODES = ("DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "UNAVAILABLE")
 # A correct index fails the recall check with a probability of about 0.00003.
 RECALL_STANDARD_ERRORS = 4

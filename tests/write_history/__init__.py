@@ -1,1 +1,1 @@
-"""Records writes and searches during faults, and checks them against docs/writes.md."""
+"""Records writes and searches during faults, and checks them against docs/guides/writing.md."""

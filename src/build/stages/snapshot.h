@@ -21,7 +21,7 @@ namespace flashvec {
 
 // Expands the inputs of `spec` and reads their headers. Returns INVALID_ARGUMENT, naming the files,
 // unless they agree with each other and with the id file and have at least one row, or if the ids
-// are ambiguous; see docs/input.md.
+// are ambiguous; see docs/reference/input.md.
 // `preferred_embedding_column` is set, possibly to an empty name, only for a query log.
 absl::StatusOr<pb::Snapshot> PinSnapshot(
     const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,

@@ -1,5 +1,5 @@
-// The stages of a build, in order; see docs/building.md. A Plan function runs in the controller and
-// hands each task the blobs that it needs. A Run function runs in a worker.
+// The stages of a build, in order; see docs/internals/build-pipeline.md. A Plan function runs in
+// the controller and hands each task the blobs that it needs. A Run function runs in a worker.
 #pragma once
 
 #include <absl/status/status.h>

@@ -3,7 +3,7 @@
 //   varint key, varint size, `size` bytes of payload
 //
 // Segments are checksummed, so only a faulty writer causes a malformed one. Those of vectors are
-// part of the stored format; see docs/format.md.
+// part of the stored format; see docs/internals/format.md.
 #pragma once
 
 #include <cstddef>

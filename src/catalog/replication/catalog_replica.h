@@ -1,4 +1,4 @@
-// One participant of the catalog protocol, which docs/catalog.md describes: a node, or a controller
+// One participant of the catalog protocol (docs/internals/catalog.md): a node, or a controller
 // during one term. It decides what the participant may conclude from the messages that it has
 // received. It does no I/O and reads no clock, so catalog_simulation_test.cc runs it under faults.
 #pragma once

@@ -1,4 +1,4 @@
-// The timing assumptions of the catalog protocol; see docs/catalog.md.
+// The timing assumptions of the catalog protocol; see docs/internals/catalog.md.
 #pragma once
 
 #include <chrono>

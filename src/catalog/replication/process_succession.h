@@ -1,5 +1,5 @@
 // Decides whether a node's process may take over the vote of the process that the cluster record
-// names for its id; see "One vote for each node id" in docs/catalog.md. It does no I/O.
+// names for its id; see "One vote for each node id" in docs/internals/catalog.md. It does no I/O.
 #pragma once
 
 #include <cstdint>

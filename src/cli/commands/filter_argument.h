@@ -9,7 +9,7 @@
 
 namespace flashvec {
 
-// Parses the JSON of --filter; see docs/filters.md. Errors are INVALID_ARGUMENT.
+// Parses the JSON of --filter; see docs/reference/filters.md. Errors are INVALID_ARGUMENT.
 absl::StatusOr<std::vector<FilterCondition>> ParseFilter(std::string_view text);
 
 }  // namespace flashvec

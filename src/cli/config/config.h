@@ -1,4 +1,4 @@
-// The configuration of every role and command; docs/configuration.md lists the keys.
+// The configuration of every role and command; docs/reference/configuration.md lists the keys.
 #pragma once
 
 #include <cstdint>

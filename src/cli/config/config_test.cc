@@ -86,7 +86,7 @@ TEST_F(ConfigTest, ManualListsEveryKey) {
   for (const std::string& key : ListConfigKeys()) {
     if (key.starts_with("local_cluster.")) continue;
     EXPECT_NE(manual.str().find('`' + key + '`'), std::string::npos)
-        << key << " is missing from docs/configuration.md";
+        << key << " is missing from docs/reference/configuration.md";
   }
 }
 

@@ -1,4 +1,4 @@
-// Prometheus text exposition; docs/monitoring.md lists the metrics.
+// Prometheus text exposition; docs/reference/monitoring.md lists the metrics.
 #pragma once
 
 #include <string>

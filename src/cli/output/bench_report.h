@@ -1,4 +1,4 @@
-// The result of one `bench` run; docs/cli.md describes the fields.
+// The result of one `bench` run; docs/reference/cli.md describes the fields.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// Decides which loaded versions to compact, without I/O; see docs/compaction.md.
+// Decides which loaded versions to compact, without I/O; see docs/internals/compaction.md.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // Bounds the RAM and the log space of writes: starts compactions, trims the logs, and reports both
-// in the cluster's status. See docs/compaction.md.
+// in the cluster's status. See docs/internals/compaction.md.
 #pragma once
 
 #include <map>

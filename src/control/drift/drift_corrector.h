@@ -1,5 +1,5 @@
 // Recalibrates, or if necessary rebuilds, the served version of one index and model tag when its
-// audits show that it breaks the recall promise; see docs/recall.md.
+// audits show that it breaks the recall promise; see docs/internals/calibration.md.
 #pragma once
 
 #include <cstdint>

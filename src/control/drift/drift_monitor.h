@@ -1,4 +1,4 @@
-// Audits every served version and corrects those that break the recall promise; see docs/recall.md.
+// Audits the recall of served versions and recalibrates them; see docs/internals/calibration.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The leading controller's part of the catalog protocol (docs/catalog.md): it recovers the catalog
+// The leader's part of the catalog protocol (docs/internals/catalog.md): it recovers the catalog
 // at the start of its term, keeps the member list, grants leases and acknowledges changes.
 #pragma once
 

@@ -74,7 +74,7 @@ struct SimulatedIndex {
   std::map<uint64_t, int> spaces;
 };
 
-// The rule of docs/models.md, in terms of the true spaces. It reads no field about the default tag.
+// The rule of docs/guides/models.md in terms of the true spaces. It reads no default tag field.
 struct ReferenceModel {
   // The version that requests without a tag must reach, or 0 if they must be refused.
   uint64_t GetExpectedVersion(const SimulatedIndex& index) const {

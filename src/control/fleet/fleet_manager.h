@@ -1,5 +1,5 @@
 // The leading controller's authority over what is served and where: versions, publication,
-// placement, denylists and the replication of the catalog. See docs/operations.md.
+// placement, denylists and the replication of the catalog. See docs/guides/operations.md.
 #pragma once
 
 #include <cstdint>

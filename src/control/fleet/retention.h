@@ -1,4 +1,4 @@
-// Decides which unloaded versions an index keeps; see docs/operations.md.
+// Decides which unloaded versions an index keeps; see docs/guides/operations.md.
 #pragma once
 
 #include <cstdint>

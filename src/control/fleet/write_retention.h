@@ -1,5 +1,5 @@
-// Decides which writes the log of an index keeps; see docs/compaction.md. Pure functions of an
-// index record.
+// Decides which writes the log of an index keeps; see docs/internals/compaction.md. Pure functions
+// of an index record.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The attributes of one row, as a build carries and a version stores them; see docs/format.md.
+// The attributes of one row, in a build and in a stored version; see docs/internals/format.md.
 //
 // A key is a value's type byte and its payload, so that keys of one scalar type sort bytewise as
 // their values do. The key of a null is empty. A tuple has, for each column, a size and a key. The

@@ -1,6 +1,6 @@
 // What RAM holds of the attributes: for each list, a coarse histogram of each attribute and two
-// sampled entries; see docs/format.md. A histogram bounds the eligible entries of its list, and the
-// samples of many lists estimate how many of those meet the whole filter.
+// sampled entries; see docs/internals/format.md. A histogram bounds the eligible entries of its
+// list, and the samples of many lists estimate how many of those meet the whole filter.
 #pragma once
 
 #include <optional>

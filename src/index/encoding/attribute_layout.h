@@ -1,4 +1,4 @@
-// The packed codes of one attribute, in a list or in a summary; see docs/format.md.
+// The packed codes of one attribute, in a list or in a summary; see docs/internals/format.md.
 //
 // Each entry has one code. That of an attribute with lists is 0 for a null, kInlineListCode if the
 // entry's slots have the elements, and otherwise kFirstLongListCode plus an index into

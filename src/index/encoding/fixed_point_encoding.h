@@ -1,6 +1,6 @@
 // RAW_TYPE_FIXED20: a component is the list's center plus a 20-bit integer times the entry's scale,
 // in under two thirds of the bytes of float32. The error of a distance is about that of its float32
-// sum, and below the tolerance of a tie. See docs/format.md.
+// sum, and below the tolerance of a tie. See docs/internals/format.md.
 #pragma once
 
 #include <cstddef>

@@ -1,6 +1,6 @@
-// Writes and checks lists, the fixed-size unit that a query reads; see docs/format.md. A list is
-// self-contained: scanning it takes only the Codec. All functions are thread-safe, and list buffers
-// need no alignment.
+// Writes and checks lists, the fixed-size unit that a query reads; see docs/internals/format.md. A
+// list is self-contained: scanning it takes only the Codec. All functions are thread-safe, and list
+// buffers need no alignment.
 #pragma once
 
 #include <cstddef>

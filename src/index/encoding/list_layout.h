@@ -1,4 +1,4 @@
-// The positions of a list's sections; see docs/format.md.
+// The positions of a list's sections; see docs/internals/format.md.
 #pragma once
 
 #include <bit>

@@ -1,4 +1,4 @@
-// The parts of the residual encoding that the encoder and the scorer share; see docs/format.md.
+// What the encoder and the scorer of residual codes share; see docs/internals/format.md.
 //
 // An entry is its vector's residual to the list's reference point, in the coordinates of the list's
 // transform. The residual's direction is a code y, and two factors complete the estimate:

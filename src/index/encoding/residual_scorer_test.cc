@@ -1,4 +1,4 @@
-// Compares the SIMD kernels with a plain decoder that follows docs/format.md.
+// Compares the SIMD kernels with a plain decoder that follows docs/internals/format.md.
 #include "index/encoding/residual_scorer.h"
 
 #include <algorithm>

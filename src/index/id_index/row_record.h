@@ -1,4 +1,4 @@
-// One row, as the id index stores it and as nodes exchange it; see docs/format.md.
+// One row, as the id index stores it and as nodes exchange it; see docs/internals/format.md.
 #pragma once
 
 #include <cstddef>

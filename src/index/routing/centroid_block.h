@@ -1,5 +1,5 @@
 // A set of nearby centroids in the form that routing scans: a node at any level of the centroid
-// tree. docs/format.md specifies the bytes.
+// tree. docs/internals/format.md specifies the bytes.
 #pragma once
 
 #include <cstddef>

@@ -7,7 +7,7 @@
 
 namespace flashvec {
 
-// Returns the methods of docs/http.md, and `routes`. See HttpApi for `pool`.
+// Returns the methods of docs/reference/http.md, and `routes`. See HttpApi for `pool`.
 std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, ThreadPool& pool);
 
 }  // namespace flashvec

@@ -1,4 +1,4 @@
-// The JSON form of a filter; see docs/filters.md. Errors are INVALID_ARGUMENT.
+// The JSON form of a filter; see docs/reference/filters.md. Errors are INVALID_ARGUMENT.
 #pragma once
 
 #include <absl/status/statusor.h>

@@ -1,4 +1,4 @@
-// The JSON form of the requests of flashvec.v1; see docs/http.md. Errors are INVALID_ARGUMENT.
+// The JSON form of flashvec.v1 requests; see docs/reference/http.md. Errors are INVALID_ARGUMENT.
 #pragma once
 
 #include <string_view>

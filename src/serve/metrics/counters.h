@@ -18,7 +18,7 @@
 
 namespace flashvec {
 
-// docs/monitoring.md describes each.
+// docs/reference/monitoring.md describes each.
 enum class Event {
   kRepeatedScan,
   kHedge,

@@ -1,4 +1,4 @@
-// A node's part of the catalog protocol (docs/catalog.md): its replica, disk copy and lease.
+// A node's part of the catalog protocol (docs/internals/catalog.md): its replica, file and lease.
 #pragma once
 
 #include <cstdint>

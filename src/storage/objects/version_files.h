@@ -1,6 +1,6 @@
-// Reads the objects of a stored version; see docs/format.md. Every function checks what it reads
-// and returns DATA_LOSS, naming the object, for missing, truncated or corrupt bytes. UNAVAILABLE
-// means that the store failed. All functions block and are thread-safe.
+// Reads the objects of a stored version; see docs/internals/format.md. Every function checks what
+// it reads and returns DATA_LOSS, naming the object, for missing, truncated or corrupt bytes.
+// UNAVAILABLE means that the store failed. All functions block and are thread-safe.
 #pragma once
 
 #include <cstdint>
