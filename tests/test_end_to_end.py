@@ -83,6 +83,7 @@ def test_front_ends_and_output_formats_agree(cluster, dataset, tmp_path):
     cluster.run("search", "items", queries=dataset.query_path, k=500, limit=20, output=output)
     for row, expected in zip(pq.read_table(output).to_pylist(), expected_rows, strict=True):
         assert (row["ids"], row["version"], row["error"]) == (expected["ids"], 1, None)
+        assert row["is_retryable"] is None
         assert np.array_equal(np.float32(row["distances"]), np.float32(expected["distances"]))
 
 
@@ -244,7 +245,8 @@ def test_bad_queries_name_their_cause(cluster, dataset, tmp_path):
         output = tmp_path / "results.jsonl"
         assert re.search(cause, cluster.run_failing("search", index, output=output, **options))
         rows = [json.loads(line) for line in output.read_text().splitlines()]
-        assert [sorted(row) for row in rows] == [["error", "query_index"]] * 2
+        assert [sorted(row) for row in rows] == [["error", "is_retryable", "query_index"]] * 2
+        assert not any(row["is_retryable"] for row in rows)
         assert re.search(cause, cluster.run_failing("bench", index, rate=1, **options))
 
 

@@ -96,7 +96,8 @@ class JsonLinesWriter final : public ResultWriter {
         absl::StrAppend(&line, R"(,"is_below_target":)", result.is_below_target ? "true" : "false");
       }
     } else {
-      absl::StrAppend(&line, R"(,"error":)", FormatJson(FormatError(result)));
+      absl::StrAppend(&line, R"(,"error":)", FormatJson(FormatError(result)), R"(,"is_retryable":)",
+                      result.is_retryable ? "true" : "false");
     }
     stream_ << line << "}\n";
     return GetStreamStatus();
@@ -139,6 +140,7 @@ class ParquetWriter final : public ResultWriter {
     if (fields_.has_below_target_flag) {
       fields.push_back(arrow::field("is_below_target", arrow::boolean()));
     }
+    fields.push_back(arrow::field("is_retryable", arrow::boolean()));
     ARROW_ASSIGN_OR_RAISE(rows_, arrow::RecordBatchBuilder::Make(arrow::schema(fields),
                                                                  arrow::default_memory_pool()));
     ARROW_ASSIGN_OR_RAISE(file_, arrow::io::FileOutputStream::Open(path));
@@ -149,9 +151,7 @@ class ParquetWriter final : public ResultWriter {
     RETURN_IF_ERROR(UpdateIdType(row.result));
     RETURN_IF_ERROR(FromArrow(AppendRow(query_index, row.result)));
     if (fields_.has_details) RETURN_IF_ERROR(FromArrow(AppendDetails(row)));
-    if (fields_.has_below_target_flag) {
-      RETURN_IF_ERROR(FromArrow(AppendBelowTargetFlag(row.result)));
-    }
+    RETURN_IF_ERROR(FromArrow(AppendFlags(row.result)));
     RETURN_IF_ERROR(FromArrow(AppendReturnedAttributes(row.result)));
     buffered_value_count_ +=
         row.result.ids.size() + 1 + row.result.serialized_attributes.size() / sizeof(uint64_t);
@@ -186,9 +186,17 @@ class ParquetWriter final : public ResultWriter {
         "type; repeat the command");
   }
 
-  arrow::Status AppendBelowTargetFlag(const SearchResult& result) {
-    auto* flags = rows_->GetFieldAs<arrow::BooleanBuilder>(rows_->num_fields() - 1);
-    return result.ok() ? flags->Append(result.is_below_target) : flags->AppendNull();
+  // `is_below_target` is null for an error, and `is_retryable` for an answer.
+  arrow::Status AppendFlags(const SearchResult& result) {
+    const auto append_flag = [this](int column, bool is_null, bool value) {
+      auto* flags = rows_->GetFieldAs<arrow::BooleanBuilder>(column);
+      return is_null ? flags->AppendNull() : flags->Append(value);
+    };
+    const int last_column = rows_->num_fields() - 1;
+    if (fields_.has_below_target_flag) {
+      ARROW_RETURN_NOT_OK(append_flag(last_column - 1, !result.ok(), result.is_below_target));
+    }
+    return append_flag(last_column, result.ok(), result.is_retryable);
   }
 
   // The first answer determines the type of the column.
