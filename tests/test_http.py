@@ -139,8 +139,12 @@ def test_writes_keep_ids_and_attributes(call, index):
     assert (answer["ids"], answer["attributes"]) == (ids, attributes)
     _, rows = call(f"{index}/get", {"ids": ids, "min_revision": answer["revision"]})
     assert (rows["found"], rows["vectors"], rows["attributes"]) == ([True] * 2, vectors, attributes)
+    continuation = {"ids": ids, "revision": rows["revision"]}
     answer = write_and_search("update", attributes={"price": [7, None]})
     assert answer["attributes"] == attributes | {"price": [7, None]}
+    assert call(f"{index}/get", continuation | {"version": rows["version"]})[1] == rows
+    assert call(f"{index}/get", continuation)[1]["code"] == "INVALID_ARGUMENT"
+    assert call(f"{index}/get", continuation | {"version": 99})[1]["code"] == "ABORTED"
     assert not set(write_and_search("delete")["ids"]) & set(ids)
 
 

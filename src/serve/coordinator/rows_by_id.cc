@@ -71,9 +71,18 @@ Task<absl::StatusOr<v1::GetResponse>> AnswerGet(Coordinator& coordinator, ShardS
   CO_RETURN_IF_ERROR(ValidateName("index", request.index()));
   CO_RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
   CO_RETURN_IF_ERROR(CheckRange("the number of ids", request.ids_size(), 0, kMaxWriteRowCount));
+  // Two versions may have different rows at one revision.
+  if (request.has_revision() && request.version() == 0) {
+    co_return absl::InvalidArgumentError(
+        "revision is set and version is 0; expected both of the response to continue");
+  }
   EventLoop& loop = searcher.context().loop;
   Query query = CreateQuery(request, loop.GetTime(), transport_deadline);
-  CO_RETURN_IF_ERROR(co_await coordinator.WaitForVersion(query));
+  const absl::Status status = co_await coordinator.WaitForVersion(query);
+  if (request.has_revision() && absl::IsFailedPrecondition(status)) {
+    co_return absl::AbortedError(status.message());
+  }
+  CO_RETURN_IF_ERROR(status);
   if (request.has_revision()) {
     CO_RETURN_IF_ERROR(PinEarlierRevision(request.revision(), query.pinned));
   }
