@@ -10,6 +10,7 @@
 #include <asio/post.hpp>
 
 #include "client/answer_validation.h"
+#include "client/cluster_check.h"
 #include "client/error_result.h"
 #include "client/request_size.h"
 #include "client/search_messages.h"
@@ -20,8 +21,6 @@ namespace flashvec {
 namespace {
 
 using std::chrono::milliseconds;
-
-constexpr RpcChannelOptions kChannelOptions = {.role = Role::kQuery};
 
 // A timer fires late, so it is set early enough for the error to arrive by the deadline.
 TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
@@ -36,13 +35,18 @@ ClientThread::ClientThread(const ClientOptions& options,
                            const std::shared_ptr<const Security>& security, RouteDirectory& routes)
     : max_pending_query_count_(options.max_pending_query_count / options.thread_count),
       routes_(routes),
-      backend_failover_(loop_, dispatcher_, options.addresses.size(), BindChannelFactory(security)),
+      backend_failover_(
+          loop_, dispatcher_, options.addresses.size(),
+          [create_channel = BindChannelFactory(security)](const std::string& address) {
+            return create_channel(address, /*get_cluster_id=*/nullptr);
+          }),
       nodes_(loop_, dispatcher_, BindChannelFactory(security)) {}
 
-BackendFailover::ChannelFactory ClientThread::BindChannelFactory(
-    std::shared_ptr<const Security> security) {
-  return [this, security = std::move(security)](const std::string& address) {
-    return RpcChannel::Create(context_, address, security, kChannelOptions);
+NodeSet::ChannelFactory ClientThread::BindChannelFactory(std::shared_ptr<const Security> security) {
+  return [this, security = std::move(security)](const std::string& address,
+                                                std::function<uint64_t()> get_cluster_id) {
+    return RpcChannel::Create(context_, address, security,
+                              RequireCluster({.role = Role::kQuery}, std::move(get_cluster_id)));
   };
 }
 
@@ -52,9 +56,10 @@ absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
   std::unique_ptr<ClientThread> thread(new ClientThread(options, security, routes));
   RETURN_IF_ERROR(thread->nodes_.AddListedAddresses(options.addresses));
   if (options.discover_nodes) {
-    thread->nodes_.StartDiscovery([&routes, reports_addresses](std::vector<std::string> addresses) {
-      if (reports_addresses) routes.SetDiscoveredAddresses(std::move(addresses));
-    });
+    thread->nodes_.StartDiscovery(
+        [&routes, reports_addresses](uint64_t cluster_id, std::vector<std::string> addresses) {
+          if (reports_addresses) routes.SetDiscoveredAddresses(cluster_id, std::move(addresses));
+        });
   }
   // The timers of the channels keep the context running.
   thread->thread_ = std::jthread([&context = thread->context_] { context.run(); });
@@ -172,12 +177,10 @@ Task<absl::StatusOr<v1::GetResponse>> ClientThread::FetchRows(v1::GetRequest req
   do {
     v1::GetResponse page;
     CO_RETURN_IF_ERROR((co_await dispatcher_.Call(options, request, page)).status);
-    if (!response.found().empty() && page.version() != response.version()) {
-      co_return absl::AbortedError("the version was replaced");
-    }
     const int row_count = page.found_size();
     CO_RETURN_IF_ERROR(AppendPage(request, std::move(page), response));
     request.mutable_ids()->ExtractSubrange(0, row_count, /*elements=*/nullptr);
+    request.set_version(response.version());
     request.set_revision(response.revision());
     request.set_min_epoch(response.epoch());
   } while (!request.ids().empty());

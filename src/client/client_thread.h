@@ -58,7 +58,7 @@ class ClientThread {
                   ResultCallback on_result);
   SearchResult AcceptAnswer(const v1::SearchRequest& request, const Route& route,
                             const v1::SearchResponse& response);
-  BackendFailover::ChannelFactory BindChannelFactory(std::shared_ptr<const Security> security);
+  NodeSet::ChannelFactory BindChannelFactory(std::shared_ptr<const Security> security);
   bool CheckAllNodes(const std::function<bool(NodeIndex)>& predicate);
 
   const size_t max_pending_query_count_;

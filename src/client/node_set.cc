@@ -31,7 +31,7 @@ absl::Status NodeSet::AddListedAddresses(const std::vector<std::string>& address
   keys_.resize(addresses.size() + 1);
   connecting_count_ = addresses.size();
   for (NodeIndex node = 0; node < addresses.size(); ++node) {
-    ASSIGN_OR_RETURN(auto channel, create_channel_(addresses[node]));
+    ASSIGN_OR_RETURN(auto channel, create_channel_(addresses[node], /*get_cluster_id=*/nullptr));
     dispatcher_.SetChannel(node, std::move(channel));
     tasks_.AddTask(TrackListedNode(node));
   }
@@ -62,11 +62,13 @@ Task<> NodeSet::TrackListedNode(NodeIndex node) {
   }
 }
 
-// Behind NAT or a tunnel, the advertised address may lead to a node of another cluster.
+// Behind NAT or a tunnel, or after the node has stopped, the advertised address may lead to a node
+// of another cluster. So every connection to it is checked.
 Task<> NodeSet::TrackDiscoveredNode(std::string address, DiscoveredNode& node) {
   for (uint64_t failure_count = 0;;) {
     if (!node.is_in_use) {
-      dispatcher_.SetChannel(node.index, create_channel_(address).value_or(nullptr));
+      dispatcher_.SetChannel(
+          node.index, create_channel_(address, [this] { return cluster_id_; }).value_or(nullptr));
     }
     const auto identity =
         co_await FetchNodeIdentity(dispatcher_, node.index, loop_.GetTime() + kNodeKeyLifetime);
@@ -155,7 +157,7 @@ void NodeSet::PublishNodes() {
     addresses.push_back(address);
   }
   nodes_ = std::make_shared<const Nodes>(std::move(nodes));
-  if (on_change_) on_change_(std::move(addresses));
+  if (on_change_) on_change_(cluster_id_, std::move(addresses));
 }
 
 }  // namespace flashvec

@@ -23,10 +23,14 @@ namespace flashvec {
 class NodeSet {
  public:
   using Nodes = std::vector<NodeIndex>;
-  using AddressCallback = std::function<void(std::vector<std::string>)>;
+  using AddressCallback = std::function<void(uint64_t cluster_id, std::vector<std::string>)>;
+
+  // See RequireCluster.
+  using ChannelFactory = std::function<absl::StatusOr<std::unique_ptr<Channel>>(
+      const std::string& address, std::function<uint64_t()> get_cluster_id)>;
 
   // `create_channel` must refuse an address that may not receive the token.
-  NodeSet(EventLoop& loop, Dispatcher& dispatcher, BackendFailover::ChannelFactory create_channel)
+  NodeSet(EventLoop& loop, Dispatcher& dispatcher, ChannelFactory create_channel)
       : loop_(loop), dispatcher_(dispatcher), create_channel_(std::move(create_channel)) {}
 
   // Must be called once, before any other method.
@@ -63,7 +67,7 @@ class NodeSet {
 
   EventLoop& loop_;
   Dispatcher& dispatcher_;
-  const BackendFailover::ChannelFactory create_channel_;
+  const ChannelFactory create_channel_;
   AddressCallback on_change_;
 
   std::vector<std::string> listed_addresses_;

@@ -11,6 +11,7 @@
 #include "client/testing/fake_node.h"
 #include "flashvec/internal/client_routing.pb.h"
 #include "flashvec/internal/peer.pb.h"
+#include "flashvec/v1/write_service.pb.h"
 #include "rpc/retryable.h"
 #include "rpc/testing/test_certificate.h"
 #include "util/testing/wait_until.h"
@@ -25,9 +26,11 @@ constexpr uint64_t kClusterId = 7;
 
 class NodeDiscoveryTest : public ::testing::Test {
  protected:
-  // The node's key, and the only id of its answers, is its index in `nodes_`.
+  // The node's key, the only id of its answers and the revision of its writes are its index in
+  // `nodes_`.
   const std::string& StartNode(uint64_t cluster_id = kClusterId,
-                               const SecurityOptions& security = {}) {
+                               const SecurityOptions& security = {},
+                               RpcServerOptions options = {}) {
     const uint64_t key = nodes_.size();
     const auto search = [key](const v1::SearchRequest&, ServerCall call) {
       v1::SearchResponse response = CreateFakeAnswer(/*k=*/1);
@@ -47,10 +50,17 @@ class NodeDiscoveryTest : public ::testing::Test {
       ++list_request_count_;
       call.Reply(list_);
     };
+    const auto delete_rows = [key](size_t, std::string_view, ServerCall call) {
+      v1::WriteResponse response;
+      response.set_revision(key);
+      call.Reply(response);
+    };
     nodes_.push_back(std::make_unique<FakeNode>(
         search, security,
         std::vector<RpcMethod>{{pb::NODE_METHOD_GET_NODE_KEY, Role::kQuery, get_key},
-                               {pb::NODE_METHOD_LIST_NODES, Role::kQuery, list_nodes}}));
+                               {pb::NODE_METHOD_LIST_NODES, Role::kQuery, list_nodes},
+                               {pb::NODE_METHOD_DELETE, Role::kQuery, delete_rows}},
+        std::move(options)));
     return nodes_.back()->address();
   }
 
@@ -78,6 +88,18 @@ class NodeDiscoveryTest : public ::testing::Test {
       const SearchResult result = client.Search({.index = "items", .k = 1, .timeout = kTimeout});
       EXPECT_TRUE(result.ok()) << result.error_message;
       keys.insert(result.ids.begin(), result.ids.end());
+    }
+    return keys;
+  }
+
+  static std::set<uint64_t> ListWritingKeys(Client& client) {
+    std::set<uint64_t> keys;
+    const uint64_t id = 1;
+    for (int i = 0; i < 100; ++i) {
+      const WriteResult result =
+          client.Delete({.index = "other", .ids = {&id, 1}, .timeout = kTimeout});
+      EXPECT_TRUE(result.ok()) << result.error_message;
+      keys.insert(result.revision);
     }
     return keys;
   }
@@ -111,6 +133,28 @@ TEST_F(NodeDiscoveryTest, SendsNoQueryToANodeOfAnotherCluster) {
   Client client({.addresses = {nodes_[0]->address()}});
   EXPECT_TRUE(WaitUntil([&] { return WaitForContactedKeys().contains(1); }));
   EXPECT_THAT(ListAnsweringKeys(client), ElementsAre(0));
+}
+
+TEST_F(NodeDiscoveryTest, SendsNoRequestToAnotherClusterThatTakesOverAnAddress) {
+  for (const uint64_t key : {0, 1}) AdvertiseNode(key, StartNode());
+  Client client({.addresses = {nodes_[0]->address()}});
+  ASSERT_TRUE(WaitUntil([&] { return ListAnsweringKeys(client).contains(1); }));
+  ASSERT_TRUE(WaitUntil([&] { return ListWritingKeys(client).contains(1); }));
+  const std::string address = nodes_[1]->address();
+  nodes_[1] = nullptr;
+  StartNode(kClusterId + 1, {}, {.address = address});
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_THAT(ListAnsweringKeys(client), ElementsAre(0));
+    EXPECT_THAT(ListWritingKeys(client), ElementsAre(0));
+    return WaitForContactedKeys().contains(2);
+  }));
+  EXPECT_THAT(ListAnsweringKeys(client), ElementsAre(0));
+  EXPECT_THAT(ListWritingKeys(client), ElementsAre(0));
+
+  nodes_[2] = nullptr;
+  StartNode(kClusterId, {}, {.address = address});
+  EXPECT_TRUE(WaitUntil([&] { return ListAnsweringKeys(client).contains(3); }));
+  EXPECT_TRUE(WaitUntil([&] { return ListWritingKeys(client).contains(3); }));
 }
 
 TEST_F(NodeDiscoveryTest, SendsTheTokenOnlyToNodesWithAnAcceptedCertificate) {

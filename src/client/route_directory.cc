@@ -110,8 +110,10 @@ void RouteDirectory::RecordRevision(const std::string& index, uint64_t revision)
   highest_revision = std::max(highest_revision, revision);
 }
 
-void RouteDirectory::SetDiscoveredAddresses(std::vector<std::string> addresses) {
+void RouteDirectory::SetDiscoveredAddresses(uint64_t cluster_id,
+                                            std::vector<std::string> addresses) {
   const std::lock_guard lock(mutex_);
+  cluster_id_ = cluster_id;
   discovered_addresses_ = std::move(addresses);
 }
 

@@ -65,8 +65,10 @@ class RouteDirectory {
   std::pair<uint64_t, uint64_t> GetEpochAndRevision(const std::string& index);
 
   // Replaces the addresses that ListAddresses returns after the listed ones.
-  void SetDiscoveredAddresses(std::vector<std::string> addresses);
+  void SetDiscoveredAddresses(uint64_t cluster_id, std::vector<std::string> addresses);
   std::vector<std::string> ListAddresses();
+  // That of the discovered addresses.
+  uint64_t GetClusterId() const { return cluster_id_; }
 
   // Reads the placement at once, and from then on periodically while requests have `selector`.
   void RequestRefresh(VersionSelector selector);
@@ -117,6 +119,7 @@ class RouteDirectory {
   // The highest revision. Like the epoch, it continues if the index is dropped and built again.
   absl::flat_hash_map<std::string, uint64_t> revisions_;
   std::vector<std::string> discovered_addresses_;
+  std::atomic<uint64_t> cluster_id_ = 0;
   // Only `thread_` inserts and erases elements.
   std::map<VersionSelector, Entry> entries_;
 

@@ -10,6 +10,7 @@
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 
+#include "client/cluster_check.h"
 #include "client/error_result.h"
 #include "client/request_size.h"
 #include "flashvec/internal/peer.pb.h"
@@ -24,7 +25,7 @@ namespace {
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 
-constexpr RpcChannelOptions kChannelOptions = {
+const RpcChannelOptions kChannelOptions = {
     .role = Role::kQuery,
     .limits = {.max_message_bytes = kMaxWriteRequestBytes,
                .max_pending_output_bytes = 2 * kMaxWriteRequestBytes},
@@ -60,6 +61,7 @@ absl::Status CreateCancelledError() { return absl::CancelledError("the client wa
 WriteSender::WriteSender(const ClientOptions& options, std::shared_ptr<const Security> security,
                          RouteDirectory& routes)
     : max_pending_count_(options.max_pending_query_count),
+      listed_address_count_(options.addresses.size()),
       security_(std::move(security)),
       routes_(routes),
       thread_([this, work_guard = asio::make_work_guard(context_)] { context_.run(); }) {}
@@ -98,8 +100,12 @@ std::vector<NodeIndex> WriteSender::ConnectToNodes() {
     nodes_.insert(unused_nodes.extract(address));
     const auto [entry, is_new] = nodes_.try_emplace(address, next_node_);
     if (is_new) {
-      dispatcher_.SetChannel(
-          next_node_++, RpcChannel::Create(context_, address, security_, kChannelOptions).value());
+      const RpcChannelOptions options =
+          nodes.size() < listed_address_count_
+              ? kChannelOptions
+              : RequireCluster(kChannelOptions, [this] { return routes_.GetClusterId(); });
+      dispatcher_.SetChannel(next_node_++,
+                             RpcChannel::Create(context_, address, security_, options).value());
     }
     nodes.push_back(entry->second);
   }

@@ -54,6 +54,7 @@ class WriteSender {
   Task<absl::Status> DispatchWrite(PendingWrite& write);
 
   const size_t max_pending_count_;
+  const size_t listed_address_count_;
   const std::shared_ptr<const Security> security_;
   RouteDirectory& routes_;
 

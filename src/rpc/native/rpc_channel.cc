@@ -60,6 +60,8 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   void SendQueuedRequests();
   void HandleBytesReceived();
   void HandleFrame(const Frame& frame);
+  void HandleIdentity(bool is_expected);
+  void MarkConnected();
   // Fails the pending calls and schedules the next attempt.
   void Disconnect(const absl::Status& reason);
   void CheckKeepalive();
@@ -94,6 +96,8 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   // The frames of those calls that wait for space in the output of `link_`.
   std::map<CallId, std::pair<FrameHeader, std::string>> queued_requests_;
   CallId last_call_id_ = kNoCallId;
+  // That of the `identity_method`, until the server of `link_` is accepted.
+  CallId identity_call_id_ = kNoCallId;
 
   bool is_ping_pending_ = false;
   int silent_interval_count_ = 0;
@@ -140,6 +144,12 @@ void RpcChannel::Session::Connect() {
   link_ = std::make_shared<Link>(shared_from_this(), tls_context ? &*tls_context : nullptr);
   link_->SendFrame({.type = FrameType::kHello},
                    absl::StrCat(kProtocolName, security_->GetToken(options_.role)));
+  if (options_.is_expected_server) {
+    identity_call_id_ = ++last_call_id_;
+    link_->SendFrame({.type = FrameType::kRequest,
+                      .method = options_.identity_method,
+                      .call_id = identity_call_id_});
+  }
   is_ping_pending_ = true;
   ExpectAnswer();
   const auto start_timeout = [this] {
@@ -191,7 +201,8 @@ CallId RpcChannel::Session::Call(MethodNumber method, const google::protobuf::Me
 
 // Leaves space for the largest request and for other frames.
 bool RpcChannel::Session::HasOutputSpace() const {
-  return link_->GetPendingOutputBytes() <= options_.limits.max_pending_output_bytes / 4;
+  return identity_call_id_ == kNoCallId &&
+         link_->GetPendingOutputBytes() <= options_.limits.max_pending_output_bytes / 4;
 }
 
 absl::Status RpcChannel::Session::SendOrQueueRequest(const FrameHeader& header,
@@ -240,15 +251,14 @@ void RpcChannel::Session::HandleFrame(const Frame& frame) {
   absl::Status status(header.status_code, frame.payload);
   if ((header.method & kNotRetryableFlag) != 0) status = MarkNotRetryable(std::move(status));
   load_ = header.load;
-  if (header.type == FrameType::kReply) {
+  if (header.type == FrameType::kReply && identity_call_id_ != kNoCallId) {
+    HandleIdentity(status.ok() && options_.is_expected_server(frame.payload));
+  } else if (header.type == FrameType::kReply) {
     FinishCall(header.call_id,
                status.ok() ? absl::StatusOr<std::string_view>(frame.payload) : status);
   } else if (header.type == FrameType::kPong) {
     is_ping_pending_ = false;
-    if (!std::exchange(is_connected_, true)) {
-      reconnect_count_ = 0;
-      Schedule(options_.keepalive_interval, &Session::CheckKeepalive);
-    }
+    if (identity_call_id_ == kNoCallId) MarkConnected();
   } else if (header.type == FrameType::kReject && absl::IsUnauthenticated(status)) {
     Disconnect(status);
   } else {
@@ -256,6 +266,19 @@ void RpcChannel::Session::HandleFrame(const Frame& frame) {
     Disconnect(absl::UnavailableError(absl::StrCat("protocol error: ", status.ToString())));
   }
   if (is_connected_ && calls_.empty() && !is_ping_pending_) silence_start_.reset();
+}
+
+void RpcChannel::Session::HandleIdentity(bool is_expected) {
+  if (!is_expected) return Disconnect(absl::UnavailableError("another server has this address"));
+  identity_call_id_ = kNoCallId;
+  MarkConnected();
+  SendQueuedRequests();
+}
+
+void RpcChannel::Session::MarkConnected() {
+  if (std::exchange(is_connected_, true)) return;
+  reconnect_count_ = 0;
+  Schedule(options_.keepalive_interval, &Session::CheckKeepalive);
 }
 
 void RpcChannel::Session::FinishCall(CallId id, absl::StatusOr<std::string_view> response) {

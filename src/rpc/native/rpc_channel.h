@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -27,6 +28,11 @@ struct RpcChannelOptions {
   // A server that has sent nothing for this long is pinged, and its connection is replaced after
   // four times as long, so that a healed partition does not wait for TCP's retransmission backoff.
   Duration keepalive_interval = std::chrono::seconds(1);
+  // Optional, since another server may take over an address. Each connection first calls
+  // `identity_method` with an empty request. It sends no other request until this function has
+  // accepted the response, and otherwise fails.
+  std::function<bool(std::string_view response)> is_expected_server;
+  MethodNumber identity_method = 0;
 };
 
 // One multiplexed connection to an RpcServer. It starts to connect when it is created and
