@@ -8,6 +8,8 @@ import pytest
 
 from harness import generate_dataset, search_exactly, wait_until, write_matrix
 from harness.cluster import format_settings
+from harness.request_oracle import Oracle
+from harness.written_index import WrittenIndex
 
 K = 100
 
@@ -52,6 +54,25 @@ def test_audit_equals_exact_search_with_exclusions_and_denials(cluster, tmp_path
     audited_recall = read_audit_metric(cluster, "audited_recall", "items")
     assert audited_recall == pytest.approx(np.mean(recalls), abs=0.003)
     assert audited_recall < 0.99
+
+
+def test_audit_scores_the_merged_answer_of_several_vectors_and_a_cap(cluster, tmp_path):
+    dataset = generate_dataset(tmp_path, 6000, query_count=300)
+    attributes = {"price": [0] * 5000, "creator": [f"c{row % 150}" for row in range(5000)]}
+    options = {"queries": dataset.learn_path, "k_range": "10:400", "recall_target": 0.8}
+    index = WrittenIndex(cluster, "feed", dataset.base[:5000], attributes, "ip", **options)
+    index.upsert(range(4900, 5200), dataset.base[-300:], {"creator": ["new", None] * 150})
+    index.update(range(200), {"creator": ["updated"] * 200})
+    oracle, recalls = Oracle(index), []
+    cap = {"group_by": "creator", "max_per_group": 1, "exclude_ids": np.arange(0, 5000, 7)}
+    kinds = [{}, cap, {"k_per_vector": 40}, cap | {"k_per_vector": 60}]
+    for query, options in zip(dataset.queries.reshape(100, 3, -1), kinds * 25, strict=True):
+        (result,) = index.search([query], 80, **options)
+        recalls.append(np.isin(oracle.search(query, 80, **options)[0], result.ids).mean())
+
+    wait_until(lambda: (read_audit_metric(cluster, "audited_queries", "feed") or 0) >= 97)
+    audited_recall = read_audit_metric(cluster, "audited_recall", "feed")
+    assert audited_recall == pytest.approx(np.mean(recalls), abs=0.003)
 
 
 @pytest.mark.parametrize(("allowed_count", "audited_count"), [(250, 200), (1250, 100)])

@@ -255,8 +255,8 @@ void LiveRowScorer::ScoreMergedAnswer(uint32_t request_index, const KeptAnswer& 
   const auto get_group_key = [&](uint64_t id) -> std::string_view {
     return FindValue(group_keys_.at(id), answer.revision);
   };
-  if (const auto recall =
-          ComputeRequestRecall(shape_, answer.k, vectors, get_group_key, answer.ids)) {
+  if (const auto recall = ComputeRequestRecall({shape_.k_per_vector, shape_.max_per_group},
+                                               answer.k, vectors, get_group_key, answer.ids)) {
     result.recalls.push_back({request_index, answer.k, *recall});
   }
 }

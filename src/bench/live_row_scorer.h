@@ -15,7 +15,8 @@
 #include <absl/status/statusor.h>
 
 #include "bench/load_summary.h"
-#include "bench/request_recall.h"
+#include "bench/request_shape.h"
+#include "build/audit/request_recall.h"
 #include "index/attributes/code_filter.h"
 #include "writelog/write_record.h"
 

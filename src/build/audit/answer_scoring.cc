@@ -13,6 +13,7 @@
 #include "build/planning/build_layout.h"
 #include "build/stages/snapshot.h"
 #include "build/task/stored_rows.h"
+#include "index/bounding_ids.h"
 #include "index/encoding/distance_resolution.h"
 #include "index/kernels/distance_ties.h"
 #include "index/query/recall_scorer.h"
@@ -23,10 +24,6 @@
 
 namespace flashvec {
 namespace {
-
-// One miss among these puts the bound beyond the k-th neighbor. With no miss, the bound can be a
-// few ranks short, and the scorer then judges the answer at that slightly smaller k.
-constexpr int kBoundingIdCount = 64;
 
 // Every task parses all answers and the denylist.
 constexpr uint64_t kMinTaskRowCount = 250'000;
@@ -44,9 +41,10 @@ pb::AnswerSample PrepareAnswers(const pb::AnswerSample& sample) {
     *copy.mutable_filter() = answer.filter();
     *copy.mutable_exclude_ids() = answer.exclude_ids();
     std::ranges::sort(*copy.mutable_exclude_ids());
-    copy.mutable_ids()->Add(answer.ids().end() - std::min(answer.ids().size(), kBoundingIdCount),
-                            answer.ids().end());
+    const std::span last_ids = GetBoundingIds(answer.ids());
+    copy.mutable_ids()->Assign(last_ids.begin(), last_ids.end());
   }
+  AppendVectorSearches(sample, prepared);
   return prepared;
 }
 
@@ -139,6 +137,7 @@ absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest&
   *answers.mutable_attributes() = manifest.codec().attributes();
   ASSIGN_OR_RETURN(const auto upsert_counts, AddChanges(manifest, store, answers));
   const std::vector<pb::TaskInput> parts = DivideRows(snapshot, answers, upsert_counts);
+  MergedRows merged_rows;
   const auto find_neighbors = [&](pb::TaskKind kind,
                                   const std::string& name) -> absl::StatusOr<GroundTruth> {
     pb::TaskInput input;
@@ -151,7 +150,7 @@ absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest&
                      WriteObject(store, absl::StrCat(object_prefix, "/plan/", name),
                                  answers.SerializeAsString()));
     ASSIGN_OR_RETURN(const StageResults results, run_stage(PlanAuditStage(name, input, parts)));
-    return MergeAuditNeighbors(store, answers, results);
+    return MergeAuditNeighbors(store, answers, results, merged_rows);
   };
 
   ASSIGN_OR_RETURN(const GroundTruth last_results,
@@ -164,6 +163,7 @@ absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest&
     answers.mutable_answers(index)->set_max_distance(
         has_bound ? GetTieLimit(last_results[index].back().distance) : kInfinity);
   }
+  SetVectorBounds(last_results, answers);
 
   ASSIGN_OR_RETURN(GroundTruth exact_neighbors,
                    find_neighbors(pb::TASK_SEARCH_EXACTLY, "search-exactly"));
@@ -174,11 +174,13 @@ absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest&
       first_write_revisions.try_emplace(id, changes.revision());
     }
   }
-  std::vector<AnswerScore> scores(exact_neighbors.size());
+  std::vector<AnswerScore> scores(sample.answers().size());
   for (int index = 0; index < sample.answers().size(); ++index) {
     const pb::SampledAnswer& answer = sample.answers(index);
     SubtractOriginDistance(manifest.codec(), answer.query(), exact_neighbors[index]);
     scores[index] = ScoreAnswer(answer, exact_neighbors[index], first_write_revisions);
+    scores[index].merged_recall = ScoreMergedAnswer(manifest.codec(), answer.merged(), index,
+                                                    answers, exact_neighbors, merged_rows);
   }
   return scores;
 }

@@ -6,6 +6,7 @@
 // with that bound, all tasks of the second stage together write a small multiple of k.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct AnswerScore {
   // The exact neighbors that were upserted after the base revision, and those that the answer has.
   uint32_t written_neighbor_count = 0;
   uint32_t written_hit_count = 0;
+  // That of the `merged` answer; see ScoreMergedAnswer.
+  std::optional<double> merged_recall;
 };
 
 // Returns the score of each answer, all of which came from `manifest` under `denylist`. Writes

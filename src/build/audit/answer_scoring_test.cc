@@ -137,6 +137,30 @@ TEST_F(AnswerScoringTest, TruncatedAnswersAndUnknownIdsAreMisses) {
   EXPECT_THAT(ScoreSample().value(), ElementsAre(0.5, 0.75, 1));
 }
 
+TEST_F(AnswerScoringTest, ScoresAMergedAnswerAgainstAllOfItsVectors) {
+  const auto add_merged_answer = [&](const Ids& ids, uint32_t k_per_vector) {
+    AddAnswer(1, {0}, /*exclude_ids=*/{501});
+    pb::MergedAnswer& merged = *sample_.mutable_answers()->rbegin()->mutable_merged();
+    merged.set_k(ids.size());
+    merged.set_k_per_vector(k_per_vector);
+    merged.mutable_ids()->Add(ids.begin(), ids.end());
+    for (const auto [position, last_id] : {std::pair(-3.0F, 1), std::pair(500.25F, 499)}) {
+      pb::MergedAnswer::Vector& vector = *merged.add_vectors();
+      for (const float component : {position, 0.0F}) vector.add_query(component);
+      vector.add_last_ids(last_id);
+    }
+  };
+  add_merged_answer({500, 499, 502, 498}, 0);
+  add_merged_answer({500, 499, 0, 1}, 0);
+  add_merged_answer({500, 499, 0, 1}, 2);
+  add_merged_answer({500, 499, 502, 0}, 2);
+  AddAnswer(1, {0});
+  EXPECT_THAT(ScoreSample().value(), testing::Each(1));
+  std::vector<std::optional<double>> recalls(scores_.size());
+  std::ranges::transform(scores_, recalls.begin(), &AnswerScore::merged_recall);
+  EXPECT_THAT(recalls, ElementsAre(1, 0.5, 1, 0.75, std::nullopt));
+}
+
 TEST_F(AnswerScoringTest, VersionWithoutStoredRowsNeedsItsInputFiles) {
   manifest_.clear_stored_rows();
   AddAnswer(2, {0, 2});

@@ -1,6 +1,7 @@
 #include "build/audit/audit_tasks.h"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -8,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -15,6 +17,7 @@
 #include "build/stages/attributes.h"
 #include "build/stages/snapshot.h"
 #include "catalog/denylist.h"
+#include "index/attributes/attribute_tuple.h"
 #include "index/kernels/bounded_search.h"
 #include "index/kernels/exact_search.h"
 #include "storage/objects/object_ref.h"
@@ -57,8 +60,57 @@ class NeighborCollector {
   GroundTruth neighbors_;  // Unordered.
 };
 
-absl::Status WriteNeighbors(const GroundTruth& neighbors, TaskContext& context) {
-  std::string records;
+// The MergedRows of the neighbors that a task finds. The key of such a record is the number of
+// answers plus the `parent_index`.
+class MergedRowWriter {
+ public:
+  MergedRowWriter(Metric metric, const pb::AnswerSample& sample)
+      : metric_(metric), sample_(sample) {}
+
+  std::string& records() { return records_; }
+
+  void RequestRow(uint32_t parent_index, uint64_t id) {
+    auto& parent_indices = requested_rows_[id];
+    if (!absl::c_contains(parent_indices, parent_index)) parent_indices.push_back(parent_index);
+  }
+
+  // Pass each row of a batch after that batch was searched.
+  void WriteRequestedRow(const RowState& state, std::span<const float> vector,
+                         std::string_view tuple) {
+    const auto entry = requested_rows_.find(state.id);
+    if (entry == requested_rows_.end()) return;
+    for (const uint32_t parent_index : entry->second) {
+      const pb::SampledAnswer& answer = sample_.answers(static_cast<int>(parent_index));
+      if (!state.IsLiveAt(answer.revision())) continue;
+      const pb::MergedAnswer& merged = answer.merged();
+      double distance = HUGE_VAL;
+      for (const pb::MergedAnswer::Vector& query : merged.vectors()) {
+        distance = std::min(distance, ComputeExactDistance(metric_, query.query(), vector));
+      }
+      std::string payload;
+      AppendValue(distance, payload);
+      AppendValue(state.id, payload);
+      if (merged.max_per_group() > 0) {
+        std::string_view keys = tuple;
+        for (uint32_t column = 0; column < merged.group_column(); ++column) ConsumeKey(keys);
+        payload += ConsumeKey(keys);
+      }
+      AppendRecord({sample_.answers_size() + parent_index, payload}, records_);
+    }
+  }
+
+  void FinishBatch() { requested_rows_.clear(); }
+
+ private:
+  const Metric metric_;
+  const pb::AnswerSample& sample_;
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<uint32_t, 2>> requested_rows_;
+  std::string records_;
+};
+
+// Appends to `records`.
+absl::Status WriteNeighbors(const GroundTruth& neighbors, std::string records,
+                            TaskContext& context) {
   std::string payload;
   for (uint32_t answer = 0; answer < neighbors.size(); ++answer) {
     payload.clear();
@@ -83,14 +135,19 @@ absl::StatusOr<std::string> ReadNeighborRecords(ObjectStore& store, const pb::Ta
 }
 
 absl::Status ParseNeighbors(std::string_view records, size_t answer_count,
-                            NeighborCollector& collector) {
+                            NeighborCollector& collector, MergedRows& merged_rows) {
   while (!records.empty()) {
     ASSIGN_OR_RETURN(Record record, ConsumeRecord(records));
-    if (record.key >= answer_count) return MakeMalformedRecordError("unknown answer index");
+    if (record.key >= 2 * answer_count) return MakeMalformedRecordError("unknown answer index");
     while (!record.payload.empty()) {
       ASSIGN_OR_RETURN(const double distance, ConsumeValue<double>(record.payload));
       ASSIGN_OR_RETURN(const uint64_t id, ConsumeValue<uint64_t>(record.payload));
-      collector.AddNeighbor(static_cast<int>(record.key), {distance, id});
+      if (record.key < answer_count) {
+        collector.AddNeighbor(static_cast<int>(record.key), {distance, id});
+      } else {
+        merged_rows[{record.key - answer_count, id}] = {
+            distance, std::string(std::exchange(record.payload, {}))};
+      }
     }
   }
   return absl::OkStatus();
@@ -185,18 +242,23 @@ absl::StatusOr<std::map<std::string, AnswerGroup>> GroupAnswers(const pb::Answer
 // `states`, the ids of `rows` are indices into it.
 void SearchRows(Metric metric, const VectorBatch& rows, std::span<const RowState> states,
                 const pb::AnswerSample& sample, const AnswerGroup& group,
-                NeighborCollector& collector) {
+                NeighborCollector& collector, MergedRowWriter& merged_rows) {
   if (rows.ids.empty()) return;
   const GroundTruth candidates = BoundedSearch(metric, rows.vectors, rows.ids)
                                      .Search(group.queries, group.bounds, rows.ids.size());
   for (size_t i = 0; i < candidates.size(); ++i) {
     const pb::SampledAnswer& answer = sample.answers(group.answer_indices[i]);
+    const auto& exclude_ids =
+        (answer.has_parent_index() ? sample.answers(static_cast<int>(answer.parent_index()))
+                                   : answer)
+            .exclude_ids();
     for (ExactNeighbor neighbor : candidates[i]) {
       if (!states.empty()) {
         if (!states[neighbor.id].IsLiveAt(answer.revision())) continue;
         neighbor.id = states[neighbor.id].id;
       }
-      if (std::ranges::binary_search(answer.exclude_ids(), neighbor.id)) continue;
+      if (std::ranges::binary_search(exclude_ids, neighbor.id)) continue;
+      if (answer.has_parent_index()) merged_rows.RequestRow(answer.parent_index(), neighbor.id);
       collector.AddNeighbor(group.answer_indices[i], neighbor);
     }
   }
@@ -251,7 +313,7 @@ absl::Status RunMeasureAnswersTask(TaskContext& context) {
     }
   };
   RETURN_IF_ERROR(ReadRows(context, sample, history, measure_unchanged, measure_changed));
-  return WriteNeighbors(std::move(collector).Finish(), context);
+  return WriteNeighbors(std::move(collector).Finish(), /*records=*/{}, context);
 }
 
 absl::Status RunSearchExactlyTask(TaskContext& context) {
@@ -266,25 +328,37 @@ absl::Status RunSearchExactlyTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const auto groups, GroupAnswers(sample));
   NeighborCollector collector(sample);
   const Metric metric = context.spec().metric();
+  MergedRowWriter merged_rows(metric, sample);
   const auto search_unchanged = [&](const InputBatch& batch) {
     const std::vector<uint64_t> codes = EncodeAttributes(sample.attributes(), batch);
     for (const auto& [key, group] : groups) {
       SearchRows(metric, SelectEligibleRows(batch, codes, group.filter, is_skipped), /*states=*/{},
-                 sample, group, collector);
+                 sample, group, collector, merged_rows);
     }
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      merged_rows.WriteRequestedRow(
+          {.id = batch.ids[row]}, batch.canonical_vectors.row(row),
+          batch.attribute_tuples.empty() ? std::string_view() : batch.attribute_tuples[row]);
+    }
+    merged_rows.FinishBatch();
   };
   const auto search_changed = [&](const RowStates& rows) {
     for (const auto& [key, group] : groups) {
       SearchRows(metric, SelectEligibleStates(rows, group.filter, denylist), rows.states, sample,
-                 group, collector);
+                 group, collector, merged_rows);
     }
+    for (size_t row = 0; const RowState& state : rows.states) {
+      merged_rows.WriteRequestedRow(state, rows.vectors.row(row++), state.attribute_tuple);
+    }
+    merged_rows.FinishBatch();
   };
   RETURN_IF_ERROR(ReadRows(context, sample, history, search_unchanged, search_changed));
-  return WriteNeighbors(std::move(collector).Finish(), context);
+  return WriteNeighbors(std::move(collector).Finish(), std::move(merged_rows.records()), context);
 }
 
 absl::StatusOr<GroundTruth> MergeAuditNeighbors(ObjectStore& store, const pb::AnswerSample& sample,
-                                                std::span<const pb::TaskResult> results) {
+                                                std::span<const pb::TaskResult> results,
+                                                MergedRows& merged_rows) {
   NeighborCollector collector(sample);
   absl::Status status;
   std::mutex mutex;
@@ -292,7 +366,8 @@ absl::StatusOr<GroundTruth> MergeAuditNeighbors(ObjectStore& store, const pb::An
     const absl::StatusOr<std::string> records = ReadNeighborRecords(store, results[index]);
     const std::lock_guard lock(mutex);
     status.Update(records.status());
-    if (records.ok()) status.Update(ParseNeighbors(*records, sample.answers().size(), collector));
+    if (!records.ok()) return;
+    status.Update(ParseNeighbors(*records, sample.answers().size(), collector, merged_rows));
   });
   RETURN_IF_ERROR(status);
   GroundTruth merged = std::move(collector).Finish();

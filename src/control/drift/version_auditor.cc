@@ -51,8 +51,9 @@ absl::StatusOr<size_t> CountWorkerThreads(TaskDispatcher& dispatcher) {
   return worker_count * dispatcher.GetMaxThreadCount();
 }
 
-// An answer from before a denial, less the denied ids, is an answer for a smaller k.
-void RemoveDeniedIds(const Denylist& denylist, pb::SampledAnswer& answer) {
+// An answer from before a denial, less the denied ids, is an answer for a smaller k. `answer` is
+// a pb::SampledAnswer or a pb::MergedAnswer.
+void RemoveDeniedIds(const Denylist& denylist, auto& answer) {
   auto& ids = *answer.mutable_ids();
   const auto removed =
       std::ranges::remove_if(ids, [&](uint64_t id) { return denylist.Contains(id); });
@@ -64,7 +65,8 @@ void RemoveDeniedIds(const Denylist& denylist, pb::SampledAnswer& answer) {
 void ExcludeAllowedIds(const DenylistHistory& history, pb::SampledAnswer& answer) {
   const auto first_entry = history.allowed_ids.upper_bound(answer.denylist_revision());
   if (first_entry == history.allowed_ids.end()) return;
-  const absl::flat_hash_set<uint64_t> result_ids(answer.ids().begin(), answer.ids().end());
+  absl::flat_hash_set<uint64_t> result_ids(answer.ids().begin(), answer.ids().end());
+  result_ids.insert(answer.merged().ids().begin(), answer.merged().ids().end());
   for (auto entry = first_entry; entry != history.allowed_ids.end(); ++entry) {
     for (const uint64_t id : entry->second) {
       // A result was denied only after the answer.
@@ -164,6 +166,7 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
     const auto excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size());
     if (answer.has_denylist_revision() && answer.denylist_revision() < denylist.revision) {
       RemoveDeniedIds(denied_ids, answer);
+      if (answer.has_merged()) RemoveDeniedIds(denied_ids, *answer.mutable_merged());
       ExcludeAllowedIds(denylist.history, answer);
     }
     // The score would mostly consist of assumed hits.
@@ -190,6 +193,8 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
     batch[i].recall = scores[i].recall + (1 - scores[i].recall) * (1 - scored_k / batch[i].k);
     batch[i].written_neighbor_count = scores[i].written_neighbor_count;
     batch[i].written_hit_count = scores[i].written_hit_count;
+    client_recalls_.push_back(scores[i].merged_recall.value_or(batch[i].recall));
+    if (client_recalls_.size() > kMaxWindowSize) client_recalls_.pop_front();
   }
   return batch;
 }
@@ -235,7 +240,7 @@ void VersionAuditor::EvaluateBatch(std::vector<AuditedAnswer> batch) {
   if (!violation_) violation_ = FindRecallViolation(window_, summary_);
 
   SampleMoments recalls;
-  for (const AuditedAnswer& answer : window_) recalls.AddValue(answer.recall);
+  for (const double recall : client_recalls_) recalls.AddValue(recall);
   report_.set_query_count(recalls.count());
   report_.set_recall_mean(recalls.GetMean());
   report_.set_recall_variance(recalls.GetVariance());

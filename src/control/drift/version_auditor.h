@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -58,6 +59,10 @@ class VersionAuditor {
 
   // The latest audited answers, oldest batch first.
   std::vector<AuditedAnswer> window_;
+  // The recalls that clients got, for the report. An answer with several vectors or a cap has its
+  // own here, and that of one vector in `window_`, since a correction changes the lists of single
+  // vectors.
+  std::deque<double> client_recalls_;
   uint64_t window_denied_id_count_;
   // The number of answers that were audited since the last large change of the denylist.
   size_t answer_count_since_change_ = 0;

@@ -15,7 +15,8 @@ constexpr size_t kMaxBytes = size_t{16} << 20;
 
 void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
                                 const v1::SearchResponse& response, bool is_near_denied_ids,
-                                double answer_count, Random& random) {
+                                double answer_count, Random& random,
+                                const pb::MergedAnswer* merged) {
   if (response.version() != version_ || response.denylist_revision() != denylist_revision_) {
     if (response.epoch() < epoch_) return;
     // In a full reservoir, earlier answers would hide the effect of a denial. Clearing any other
@@ -39,6 +40,7 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
   answer.set_is_near_denied_ids(is_near_denied_ids);
   answer.set_denylist_revision(denylist_revision_);
   answer.set_revision(response.revision());
+  if (merged != nullptr) *answer.mutable_merged() = *merged;
   byte_count_ += answer.ByteSizeLong();
   while (answers_by_rank_.size() > kMaxAnswerCount || byte_count_ > kMaxBytes) {
     const auto last = answers_by_rank_.extract(std::prev(answers_by_rank_.end()));

@@ -17,7 +17,8 @@ class AnswerReservoir {
  public:
   // The answer stands for `answer_count` answers.
   void AddAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response,
-                 bool is_near_denied_ids, double answer_count, Random& random);
+                 bool is_near_denied_ids, double answer_count, Random& random,
+                 const pb::MergedAnswer* merged = nullptr);
 
   // Leaves the reservoir empty.
   pb::AnswerSample TakeAnswers(const pb::TakeAnswersRequest& request);

@@ -61,7 +61,8 @@ class TrafficSampler::Stream {
   // Does nothing if another thread uses the stream.
   void AddSample(const pb::VersionManifest& manifest, const v1::SearchRequest& request,
                  const v1::SearchResponse& response, bool is_near_denied_ids,
-                 uint32_t request_count, uint32_t queries_per_audit) {
+                 const pb::MergedAnswer* merged, uint32_t request_count,
+                 uint32_t queries_per_audit) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock.owns_lock()) return;
     const TimePoint now = Clock::now();
@@ -73,7 +74,7 @@ class TrafficSampler::Stream {
     recent_queries_.AddQuery(request.query(), request_count, now, random_);
     if (queries_per_audit > 0 && random_.NextBelow(queries_per_audit) < request_count) {
       answers_.AddAnswer(request, response, is_near_denied_ids,
-                         std::max(request_count, queries_per_audit), random_);
+                         std::max(request_count, queries_per_audit), random_, merged);
     }
   }
 
@@ -140,7 +141,7 @@ void TrafficSampler::Recorder::RecordAnswer(const pb::VersionManifest& manifest,
                                             const v1::SearchResponse& response,
                                             bool is_near_denied_ids) {
   RecordAnswer(manifest, [&](AnswerConsumer consume_answer, Random& /*random*/) {
-    consume_answer(request, response, is_near_denied_ids);
+    consume_answer(request, response, is_near_denied_ids, /*merged=*/nullptr);
   });
 }
 
@@ -152,8 +153,8 @@ void TrafficSampler::Recorder::RecordAnswer(
   const uint32_t request_count = stream->GetRequestsPerSample();
   if (random_.NextBelow(request_count) != 0) return;
   const auto add_sample = [&](const v1::SearchRequest& request, const v1::SearchResponse& response,
-                              bool is_near_denied_ids) {
-    stream->AddSample(manifest, request, response, is_near_denied_ids, request_count,
+                              bool is_near_denied_ids, const pb::MergedAnswer* merged) {
+    stream->AddSample(manifest, request, response, is_near_denied_ids, merged, request_count,
                       sampler_->options_.queries_per_audit);
   };
   provide_answer(add_sample, random_);

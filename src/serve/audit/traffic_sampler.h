@@ -40,9 +40,11 @@ class TrafficSampler {
     void RecordAnswer(const pb::VersionManifest& manifest, const v1::SearchRequest& request,
                       const v1::SearchResponse& response, bool is_near_denied_ids = false);
 
-    // The same for an answer whose messages are created only if it is sampled.
-    using AnswerConsumer = absl::FunctionRef<void(
-        const v1::SearchRequest&, const v1::SearchResponse&, bool is_near_denied_ids)>;
+    // The same for an answer whose messages are created only if it is sampled. `merged` may be
+    // null.
+    using AnswerConsumer =
+        absl::FunctionRef<void(const v1::SearchRequest&, const v1::SearchResponse&,
+                               bool is_near_denied_ids, const pb::MergedAnswer* merged)>;
     void RecordAnswer(const pb::VersionManifest& manifest,
                       absl::FunctionRef<void(AnswerConsumer, Random&)> provide_answer);
 

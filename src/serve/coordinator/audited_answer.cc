@@ -1,6 +1,11 @@
 #include "serve/coordinator/audited_answer.h"
 
+#include <algorithm>
+#include <optional>
 #include <vector>
+
+#include "index/bounding_ids.h"
+#include "rpc/query_vectors.h"
 
 namespace flashvec {
 namespace {
@@ -10,6 +15,26 @@ bool IsNearDeniedIds(const Query& query, const QueryPlan& plan) {
   return query.pinned.index->denylist->size() > plan.k() &&
          plan.answer().excluded_count > query.request.exclude_ids_size() + plan.k() &&
          query.filter == nullptr && plan.k() >= query.pinned.data().manifest().promise().min_k();
+}
+
+pb::MergedAnswer CreateMergedAnswer(const Query& query, const RequestPlan& plan) {
+  const v1::SearchRequest& request = query.request;
+  pb::MergedAnswer merged;
+  merged.set_k(request.k());
+  merged.set_k_per_vector(request.k_per_vector());
+  merged.set_max_per_group(request.max_per_group());
+  if (request.max_per_group() > 0) merged.set_group_column(query.attribute_columns.front());
+  *merged.mutable_ids() = query.response.ids();
+  for (size_t i = 0; i < GetVectorCount(request); ++i) {
+    const QueryPlan& vector_plan = plan.GetVectorPlan(i);
+    pb::MergedAnswer::Vector& vector = *merged.add_vectors();
+    vector.mutable_query()->Assign(vector_plan.vector().begin(), vector_plan.vector().end());
+    const std::span<const uint64_t> ids = vector_plan.candidates().ids;
+    const std::span last_ids =
+        GetBoundingIds(ids.first(std::min<size_t>(ids.size(), request.k_per_vector())));
+    vector.mutable_last_ids()->Assign(last_ids.begin(), last_ids.end());
+  }
+  return merged;
 }
 
 }  // namespace
@@ -23,7 +48,7 @@ void RecordAuditedAnswer(const Query& query, const RequestPlan& plan,
         query.request.vector_count() > 1 ? random.NextBelow(plan.GetIds().size()) : 0);
     const bool is_near_denied_ids = IsNearDeniedIds(query, vector_plan);
     if (!plan.MergesResults() && vector_plan.k() == query.request.k()) {
-      return consume_answer(query.request, query.response, is_near_denied_ids);
+      return consume_answer(query.request, query.response, is_near_denied_ids, /*merged=*/nullptr);
     }
     // The version promises nothing for a plain request with such a k.
     if (vector_plan.k() > manifest.promise().max_k() ||
@@ -40,7 +65,9 @@ void RecordAuditedAnswer(const Query& query, const RequestPlan& plan,
     const std::vector<uint64_t>& ids = vector_plan.answer().ids;
     response.mutable_ids()->Assign(ids.begin(), ids.end());
     response.mutable_cost()->set_lists_scanned(vector_plan.scanned_list_count());
-    consume_answer(request, response, is_near_denied_ids);
+    std::optional<pb::MergedAnswer> merged;
+    if (plan.MergesResults()) merged = CreateMergedAnswer(query, plan);
+    consume_answer(request, response, is_near_denied_ids, merged ? &*merged : nullptr);
   };
   recorder.RecordAnswer(manifest, provide_answer);
 }

@@ -1,4 +1,4 @@
-#include "bench/request_recall.h"
+#include "build/audit/request_recall.h"
 
 #include <gtest/gtest.h>
 
@@ -6,13 +6,13 @@ namespace flashvec {
 namespace {
 
 // The group of an id is its tens digit, and ids under 10 have a null.
-std::optional<double> ComputeRecall(const RequestShape& shape, size_t k,
+std::optional<double> ComputeRecall(const RequestLimits& limits, size_t k,
                                     const std::vector<VectorNeighbors>& vectors,
                                     const std::vector<uint64_t>& ids) {
   const auto get_group_key = [](uint64_t id) {
     return std::string_view("ggggggggg").substr(0, id / 10);
   };
-  return ComputeRequestRecall(shape, k, vectors, get_group_key, ids);
+  return ComputeRequestRecall(limits, k, vectors, get_group_key, ids);
 }
 
 TEST(RequestRecallTest, ARowHasItsSmallestDistance) {
@@ -40,11 +40,11 @@ TEST(RequestRecallTest, ARowOfTheUnionHasItsSmallestDistanceToAnyVector) {
 TEST(RequestRecallTest, OnlyTheNearestRowsOfAGroupAndTheirTiesAreHits) {
   const std::vector<VectorNeighbors> vectors = {
       {{{1, 10}, {1, 11}, {2, 12}, {3, 1}, {4, 2}, {5, 20}, {6, 30}}}};
-  const RequestShape shape = {.max_per_group = 1};
-  EXPECT_EQ(ComputeRecall(shape, 4, vectors, {10, 1, 2, 20}), 1);
-  EXPECT_EQ(ComputeRecall(shape, 4, vectors, {11, 1, 2, 20}), 1);
-  EXPECT_EQ(ComputeRecall(shape, 4, vectors, {12, 1, 2, 30}), 0.5);
-  EXPECT_EQ(ComputeRecall(shape, 4, vectors, {10, 11, 1, 2}), 0.75);
+  const RequestLimits limits = {.max_per_group = 1};
+  EXPECT_EQ(ComputeRecall(limits, 4, vectors, {10, 1, 2, 20}), 1);
+  EXPECT_EQ(ComputeRecall(limits, 4, vectors, {11, 1, 2, 20}), 1);
+  EXPECT_EQ(ComputeRecall(limits, 4, vectors, {12, 1, 2, 30}), 0.5);
+  EXPECT_EQ(ComputeRecall(limits, 4, vectors, {10, 11, 1, 2}), 0.75);
 }
 
 TEST(RequestRecallTest, AnAnswerBeyondTheKnownDistanceHasNoRecall) {

@@ -12,10 +12,15 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "bench/request_shape.h"
 #include "index/kernels/exact_neighbor.h"
 
 namespace flashvec {
+
+// Those of v1.SearchRequest.
+struct RequestLimits {
+  uint32_t k_per_vector = 0;
+  uint32_t max_per_group = 0;
+};
 
 struct VectorNeighbors {
   // Ascending. The distances of all vectors of a request are comparable.
@@ -32,7 +37,7 @@ struct VectorNeighbors {
 // vector's `k_per_vector` is a hit. `get_group_key` is needed only for a cap, and is empty for
 // null.
 std::optional<double> ComputeRequestRecall(
-    const RequestShape& shape, size_t k, std::span<const VectorNeighbors> vectors,
+    const RequestLimits& limits, size_t k, std::span<const VectorNeighbors> vectors,
     absl::FunctionRef<std::string_view(uint64_t id)> get_group_key, std::span<const uint64_t> ids);
 
 }  // namespace flashvec

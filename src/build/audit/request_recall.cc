@@ -1,4 +1,4 @@
-#include "bench/request_recall.h"
+#include "build/audit/request_recall.h"
 
 #include <algorithm>
 
@@ -52,12 +52,12 @@ struct Group {
 }  // namespace
 
 std::optional<double> ComputeRequestRecall(
-    const RequestShape& shape, size_t k, std::span<const VectorNeighbors> vectors,
+    const RequestLimits& limits, size_t k, std::span<const VectorNeighbors> vectors,
     absl::FunctionRef<std::string_view(uint64_t id)> get_group_key, std::span<const uint64_t> ids) {
-  const Candidates candidates = CollectCandidates(vectors, shape.k_per_vector);
+  const Candidates candidates = CollectCandidates(vectors, limits.k_per_vector);
   absl::flat_hash_map<std::string_view, Group> groups;
   const auto find_group = [&](uint64_t id) {
-    const std::string_view key = shape.max_per_group > 0 ? get_group_key(id) : "";
+    const std::string_view key = limits.max_per_group > 0 ? get_group_key(id) : "";
     return key.empty() ? nullptr : &groups[key];
   };
 
@@ -67,8 +67,8 @@ std::optional<double> ComputeRequestRecall(
   for (const auto [distance, id] : candidates.rows) {
     if (!merged_ids.insert(id).second) continue;
     if (Group* group = find_group(id)) {
-      if (++group->row_count > shape.max_per_group) continue;
-      if (group->row_count == shape.max_per_group) group->max_distance = distance;
+      if (++group->row_count > limits.max_per_group) continue;
+      if (group->row_count == limits.max_per_group) group->max_distance = distance;
     }
     if (++answer_size < k) continue;
     radius = distance;
@@ -83,7 +83,7 @@ std::optional<double> ComputeRequestRecall(
     if (entry == candidates.distance_by_id.end() || entry->second > GetTieLimit(radius)) continue;
     Group* group = find_group(id);
     hit_count += group == nullptr || (entry->second <= GetTieLimit(group->max_distance) &&
-                                      ++group->hit_count <= shape.max_per_group);
+                                      ++group->hit_count <= limits.max_per_group);
   }
   return static_cast<double>(std::min(hit_count, answer_size)) / static_cast<double>(answer_size);
 }
