@@ -18,11 +18,20 @@ pb::VersionManifest CreateManifest() {
   manifest.set_format_version(5);
   manifest.set_metric(kCosine);
   manifest.set_dimension(1);
-  for (const std::string& key : {MakeBooleanKey(true), MakeIntegerKey(0), MakeStringKey("")}) {
+  const auto add_column = [&](KeyType type, const std::string& key) {
     pb::AttributeColumn& column = *manifest.mutable_codec()->add_attributes();
-    column.set_name(key.substr(0, 1));
+    column.set_name(std::string(1, static_cast<char>(type)));
     column.add_keys(key);
+    if (IsListType(type)) column.mutable_list_values()->set_slot_count(1);
+  };
+  add_column(KeyType::kBoolean, MakeBooleanKey(true));
+  add_column(KeyType::kFloat, MakeFloatKey(0.5));
+  for (const KeyType type : {KeyType::kInteger, KeyType::kDate, KeyType::kTimestamp}) {
+    add_column(type, MakeIntegerKey(0, type));
   }
+  add_column(KeyType::kString, MakeStringKey(""));
+  add_column(KeyType::kIntegerList, MakeIntegerKey(0));
+  add_column(KeyType::kStringList, MakeStringKey(""));
   return manifest;
 }
 
