@@ -59,6 +59,18 @@ Cells now have one byte for each attribute of a row. On `tower`:
 | Without those bytes | 0.38 ms | 0.83 ms | 2.6 ms | 52 ms |
 | With them | 0.37 ms | 0.62 ms | 1.4 ms | 3.8 ms |
 
+**Filters that follow the clusters.** The convergence test took cells without matching rows as evidence that no results remain. Between
+two matching regions it stopped early: with 30,000 written rows in 100 clusters and three matching clusters, the recall among written
+rows was 0.65 at k = 2,000, and 54 of 200 answers with fewer than k matches lacked rows. The earlier measurements had only independent filters.
+
+| Option | Outcome |
+| --- | --- |
+| Scan all cells while the answer is short | Not built: it leaves the full answers at 0.65 to 0.77 |
+| Count only cells whose tags match | Not built: tags reflect later revisions, so nodes would answer differently, and one stray match makes a cell count |
+| **Require as many eligible rows in the later half as there are results** | 0.99 to 1.00, and no short answer. A strided sample of about 40 rows estimates the count |
+
+A filter whose matches are nearly all results therefore visits the tags of every cell, like the 0.01% filter above.
+
 ## Shards
 
 The lists of a home cover its queries only through trained copies. A written row that lived with its nearest group

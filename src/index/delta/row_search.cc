@@ -198,6 +198,11 @@ void RowSearch::ScanCell(uint32_t rank) {
   }
 }
 
+bool RowSearch::IsEligible(const WrittenRow& row) const {
+  return row.end_revision.load(std::memory_order_relaxed) > query_.revision &&
+         (!query_.is_eligible || query_.is_eligible(row));
+}
+
 void RowSearch::ScoreCandidates() {
   if (candidates_.empty()) return;
   const size_t prefetched_bytes = std::min(
@@ -211,8 +216,7 @@ void RowSearch::ScoreCandidates() {
       Prefetch(get_row(prefetched_count++), prefetched_bytes);
     }
     const WrittenRow& row = *get_row(i);
-    if (row.end_revision.load(std::memory_order_relaxed) <= query_.revision) continue;
-    if (query_.is_eligible && !query_.is_eligible(row)) continue;
+    if (!IsEligible(row)) continue;
     const float distance = distance_scale_ * ScorePair(function_, query_.vector, row.GetVector());
     if (distance > bound_) continue;
     results_.push_back({{distance, row.id}, candidates_[order[i]].cell_rank, &row});
@@ -247,14 +251,39 @@ size_t RowSearch::GetMinCellCount() const {
                              std::max(1.0, kReferenceMissRate / (1 - query_.recall_target)));
 }
 
+// The count is estimated from every `stride`-th row, so the test reads about `sample_size_` rows.
+bool RowSearch::HasEnoughLateEligibleRows() const {
+  const size_t stride = results_.size() / sample_size_;
+  size_t eligible_count = 0;
+  size_t position = 0;
+  std::array<uint32_t, RowCell::kCapacity> positions;
+  for (size_t rank = scanned_cell_count_ / 2; rank < scanned_cell_count_; ++rank) {
+    const RowCell& cell = *ranked_cells_[rank];
+    const std::span<const RecordHandle> rows = cell.GetRows();
+    const size_t row_count = std::ranges::upper_bound(rows, snapshot_->last_row) - rows.begin();
+    size_t count = 0;
+    for (; position < row_count; position += stride) positions[count++] = position;
+    position -= row_count;
+    count = ApplyTagConditions(cell, std::span(positions).first(count));
+    for (const uint32_t index : std::span(positions).first(count)) {
+      eligible_count += IsEligible(snapshot_->GetRow(rows[index]));
+      if (eligible_count == sample_size_) return true;
+    }
+  }
+  return false;
+}
+
+// Few late results show that farther cells have few only if the late cells have eligible rows.
+// Otherwise the search may be between two regions that match a filter.
 bool RowSearch::HasConverged() const {
   // A tie at the bound is no better than the result that it replaced.
   const auto late_count = std::ranges::count_if(results_, [this](const Result& result) {
     return 2 * result.cell_rank >= scanned_cell_count_ && result.neighbor.distance < bound_;
   });
   return results_.size() >= sample_size_ &&
-         static_cast<double>(late_count + 1) <=
-             kMaxLateMissRatio * (1 - query_.recall_target) * static_cast<double>(results_.size());
+         static_cast<double>(late_count + 1) <= kMaxLateMissRatio * (1 - query_.recall_target) *
+                                                    static_cast<double>(results_.size()) &&
+         HasEnoughLateEligibleRows();
 }
 
 void RowSearch::AppendResults(std::vector<Neighbor>& neighbors) const {

@@ -1,5 +1,6 @@
 // Finds the nearest rows of a RowSnapshot. No calibration has seen those rows, so each search
-// checks itself: it scans cells, best first, until few of its results come from the later half.
+// checks itself: it scans cells, best first, until the later half has many eligible rows but few
+// results.
 #pragma once
 
 #include <cstddef>
@@ -67,10 +68,13 @@ class RowSearch {
   void ScanCell(uint32_t rank);
   // Returns the number of `positions` that remain.
   size_t ApplyTagConditions(const RowCell& cell, std::span<uint32_t> positions) const;
+  bool IsEligible(const WrittenRow& row) const;
   void ScoreCandidates();
   // Lowers `bound_` as far as the results allow, and drops those beyond it.
   void TrimResults();
   size_t GetMinCellCount() const;
+  // Whether the later half of the scanned cells has as many eligible rows as there are results.
+  bool HasEnoughLateEligibleRows() const;
   bool HasConverged() const;
 
   const RowSnapshot* snapshot_ = nullptr;

@@ -110,6 +110,31 @@ TEST(RowSearchTest, ReturnsEveryRowForALargerKAtAnyMagnitude) {
   }
 }
 
+TEST(RowSearchTest, ReachesMatchingRowsBehindCellsWithoutMatches) {
+  constexpr uint32_t kTopicSize = kRowCount / 20;
+  for (const Metric metric : {kL2, kInnerProduct, kCosine}) {
+    const Matrix vectors = MakeVectors(metric, Shape::kSuccessiveTopics, kRowCount, /*seed=*/1);
+    const RowSnapshot snapshot = BuildSnapshot(metric, vectors);
+    for (uint32_t first_id = 0; first_id + 2 * kTopicSize <= kRowCount; first_id += kTopicSize) {
+      // A quarter of the rows of the query's topic and of the next topic are eligible.
+      std::vector<uint32_t> ids;
+      for (uint32_t id = first_id; id < first_id + 2 * kTopicSize; id += 4) ids.push_back(id);
+      RowQuery query = MakeQuery(metric, vectors.row(first_id), 2 * ids.size());
+      query.is_eligible = [&](const WrittenRow& row) {
+        return std::ranges::binary_search(ids, row.id);
+      };
+      const std::vector<Neighbor> all_rows = SearchRows(snapshot, query);
+      ASSERT_EQ(all_rows.size(), ids.size()) << "first_id " << first_id;
+
+      query.k = ids.size() * 3 / 4;
+      const auto hit_count = std::ranges::count_if(
+          SearchRows(snapshot, query),
+          [&](const Neighbor& row) { return row.distance <= all_rows[query.k - 1].distance; });
+      EXPECT_GE(hit_count, kRecallTarget * query.k) << "first_id " << first_id;
+    }
+  }
+}
+
 TEST(RowSearchTest, FindsARowByItsOwnVector) {
   const Matrix vectors = MakeVectors(kL2, Shape::kSuccessiveTopics, kRowCount, /*seed=*/1);
   const RowSnapshot snapshot = BuildSnapshot(kL2, vectors);
