@@ -123,7 +123,9 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
     const Duration delay = ComputeBackoff(kMinRetryDelay, kMaxRetryDelay, retry_count);
     if (loop_.GetTime() + delay >= write.deadline) break;
     co_await loop_.SleepFor(delay);
-    status = co_await DispatchWrite(write);
+    const absl::Status retry_status = co_await DispatchWrite(write);
+    // A retry that the deadline interrupts says nothing about the cause.
+    if (!absl::IsDeadlineExceeded(retry_status)) status = retry_status;
   }
   std::move(report_cancellation).Cancel();
 

@@ -175,6 +175,21 @@ TEST(WriteSenderTest, FailsOverFromDeadAndPausedNodes) {
   resumption.set_value();
 }
 
+TEST(WriteSenderTest, TimeoutOfARetryKeepsTheEarlierCause) {
+  std::atomic<int> request_count = 0;
+  const FakeNode node = StartNode([&](const v1::WriteRequest&, ServerCall call) {
+    call.Fail(request_count++ == 0 ? absl::UnavailableError("the log is damaged")
+                                   : absl::DeadlineExceededError("the timeout has passed"));
+  });
+  Client client({.addresses = {node.address()}});
+  ASSERT_TRUE(client.GetRevision("items").ok());
+  WriteBatch batch = kBatch;
+  batch.timeout = std::chrono::seconds(2);
+  const WriteResult result = client.Upsert(batch);
+  EXPECT_EQ(result.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(result.error_message, HasSubstr("is unknown: the log is damaged"));
+}
+
 TEST(WriteSenderTest, DistinguishesARefusalFromAnUnknownOutcome) {
   std::atomic<int> request_count = 0;
   const FakeNode node = StartNode([&](const v1::WriteRequest&, ServerCall call) {
