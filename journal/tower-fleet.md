@@ -89,5 +89,5 @@ at that rate and of the queries during a publication were never merged, and `mea
 10M rows under 1,000 upserts/s with three nodes down, took 7.2 s. None of its 45,110 upserts failed, and 99% were acknowledged within 630 ms and visible within 200.
 The writer also sent 10 queries/s, of which 34 of 458 were refused.
 
-**An unexplained recalibration.** After 5 s of Zipf traffic from the log's own distribution, the controller recalibrated the index of 10M rows, whose recall was 0.906 to 0.908 with
+**An unneeded [recalibration](bugs/popular-query-causes-recalibration.md).** After 5 s of Zipf traffic from the log's own distribution, the controller recalibrated the index of 10M rows, whose recall was 0.906 to 0.908 with
 no query below 0.80. The new version read 155 lists at k = 1,000 instead of 123. The measurements are of the first version.

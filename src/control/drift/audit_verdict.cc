@@ -121,8 +121,18 @@ std::optional<RecallViolation> CheckShareBelow(const Answers& answers, uint32_t 
                        low_answers);
 }
 
-// One query with the share of the smallest kind is a kind. Reports all that miss the target.
-std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests, double target) {
+// Reports every query with the share of the smallest kind that misses the target. A third of the
+// queries of a healthy version do, so one counts only if it is an outlier among `query_recalls`,
+// those of the distinct queries, or if the mean of all requests also misses the target.
+std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests,
+                                                    const SampleMoments& query_recalls,
+                                                    double target) {
+  const SampleMoments request_recalls = GetRecallMoments(requests);
+  const double tolerance =
+      CheckMean(request_recalls, request_recalls.GetStandardError(), target)
+          ? kKindTolerance
+          : std::clamp(kStandardErrorCount * std::sqrt(query_recalls.GetVariance()), kKindTolerance,
+                       kTailRecallGap);
   std::map<std::string_view, Answers> answers_by_query;
   for (const AuditedAnswer* answer : requests) {
     answers_by_query[GetQueryBytes(*answer)].push_back(answer);
@@ -133,7 +143,7 @@ std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests, dou
     // They differ only by k, exclusions, denials and filters.
     const SampleMoments recalls = GetRecallMoments(answers);
     if (IsRecallBelow(recalls.GetMean() + kKindStandardErrorCount * recalls.GetStandardError(),
-                      target - kKindTolerance)) {
+                      target - tolerance)) {
       low_answers.insert(low_answers.end(), answers.begin(), answers.end());
     }
   }
@@ -284,7 +294,7 @@ std::optional<RecallViolation> CheckAnswers(std::span<const AuditedAnswer> answe
   // Those that name the affected queries come first.
   std::optional<RecallViolation> violation = CheckKinds(distinct, version.metric(), target);
   if (!violation) violation = check_shares(distinct);
-  if (!violation) violation = CheckFrequentQueries(requests, target);
+  if (!violation) violation = CheckFrequentQueries(requests, query_recalls, target);
   if (!violation) violation = check_shares(requests);
   if (!violation) violation = CheckMean(query_recalls, query_recalls.GetStandardError(), target);
   if (violation) return violation;

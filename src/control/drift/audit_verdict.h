@@ -48,9 +48,9 @@ struct RecallViolation {
 // quantile, and the mean of each kind of query. A kind is 2%, 5% or 20% of the distinct queries:
 // those nearest to a query with a low recall, or those at one end of the order by k, by exclusions,
 // by lists read or by the distance from other queries. One query with 2% of the requests is also a
-// kind. The mean and the shares count both distinct queries and requests. `answers` must be in an
-// order that does not depend on their recall. The queries near denied ids are a kind, however few
-// they are.
+// kind if its recall is exceptional or makes the mean miss the target. The mean and the shares
+// count both distinct queries and requests. `answers` must be in an order that does not depend on
+// their recall. The queries near denied ids are a kind, however few they are.
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version);
 

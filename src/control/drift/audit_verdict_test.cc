@@ -95,6 +95,21 @@ TEST_F(AuditVerdictTest, NamesOneQueryWithTwoPercentOfTheRequests) {
   EXPECT_THAT(violation.queries.values(), testing::Each(0.5F));
 }
 
+TEST_F(AuditVerdictTest, AcceptsFrequentQueriesWithinTheSpreadOfAHealthyVersion) {
+  AddAnswers(3500, 0.91);
+  for (const float recall : {0.88F, 0.85F}) {
+    answers_.insert(answers_.end(), 200,
+                    {.query = std::vector<float>(8, recall), .k = 1000, .recall = recall});
+  }
+  EXPECT_EQ(GetViolation().description, "none");
+}
+
+TEST_F(AuditVerdictTest, NamesAFrequentQueryThatMakesTheMeanMissTheTarget) {
+  AddAnswers(2000, 0.91);
+  answers_.resize(4000, {.query = std::vector<float>(8, 0.5F), .k = 1000, .recall = 0.88});
+  EXPECT_THAT(GetViolation().description, HasSubstr("2000 of 4000 requests"));
+}
+
 TEST_F(AuditVerdictTest, TailRuleCountsARepeatedQueryByItsRequests) {
   AddAnswers(3880, 0.92);
   for (const float value : {0.1F, 0.2F, 0.3F}) {
