@@ -124,22 +124,26 @@ def test_queries_near_the_mean_of_the_rows_reach_the_target(cluster, tmp_path, o
         assert compute_recall(answers, search_exactly(base, queries, k)[0]) >= TARGET, f"k={k}"
 
 
-def test_means_of_many_queries_count_as_outside_the_sample(cluster, tmp_path):
+def test_means_of_several_queries_reach_the_target(cluster, tmp_path):
     random = np.random.default_rng(1)
-    topics = random.normal(size=(500, 32))
-    rows = topics[random.integers(500, size=38_000)] + random.normal(size=(38_000, 32))
-    rows[30_000:] += random.normal(size=32)
-    base, log, queries = np.split(np.float32(rows), [30_000, 33_000])
-    build_and_delete_input(cluster, tmp_path, base, log, "ip", k_range="100:1000")
-    client, means = cluster.connect(), queries.reshape(100, 50, 32).mean(axis=1)
-    results = client.search_batch("items", means, 100, timeout=60)
-    expected_ids = np.argsort(-means @ base.T)[:, :100]
-    assert compute_recall([result.ids for result in results], expected_ids) >= TARGET
-
-    # The probe model predicts too few lists for such means of trained embeddings.
-    ordinary_results = client.search_batch("items", queries[:100], 100, timeout=60)
-    list_count, ordinary_list_count = (
-        np.median([result.cost.lists_scanned for result in each])
-        for each in (results, ordinary_results)
-    )
-    assert list_count >= 2 * ordinary_list_count
+    topics = random.normal(size=(300, 32))
+    rows = topics[random.integers(300, size=28_000)] + 2 * random.normal(size=(28_000, 32))
+    rows /= np.linalg.norm(rows, axis=1, keepdims=True)
+    base, log, queries = np.split(np.float32(rows), [24_000, 27_000])
+    # All queries share their first component, which a mean keeps while its others shrink. A mean
+    # therefore needs the short rows, which few single queries do. Uncorrected, it reaches 0.85.
+    norms = random.uniform(0.4, 1, size=len(base))
+    base *= norms[:, np.newaxis]
+    base[:, 0] = random.normal(1 - norms, 0.03)
+    log[:, 0] = queries[:, 0] = 0.3
+    options = {"k_range": "100:100", "max_excluded_ids": 0, "allow_unrelated_queries": True}
+    build_and_delete_input(cluster, tmp_path, base, log, "ip", **options)
+    client, list_counts = cluster.connect(), {}
+    for pool_size in (1, 2, 4, 8, 20, 200):
+        means = queries[random.integers(len(queries), size=(200, pool_size))].mean(axis=1)
+        results = client.search_batch("items", means, 100, timeout=60)
+        expected_ids = np.argpartition(-means @ base.T, 100)[:, :100]
+        recall = compute_recall([result.ids for result in results], expected_ids)
+        assert recall >= TARGET, f"pool_size={pool_size}"
+        list_counts[pool_size] = np.mean([result.cost.lists_scanned for result in results])
+    assert list_counts[1] < list_counts[8] / 1.5

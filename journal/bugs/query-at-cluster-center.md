@@ -54,3 +54,5 @@ as far from the median. Means of 2 vectors get 0.88 with either of these:
 | --- | --- | --- | --- | --- |
 | **1.3** | 0.83 / 0.85 | 0.89 / 0.89 | 1.00 / 1.00 | One query with tied distances is flagged, which its test now tolerates |
 | 1.6 | 0.83 / 0.85 | 0.78 / 0.80 | 0.93 / 0.94 | None is flagged |
+
+A [measured correction](pooled-queries.md) has since replaced this bound and its margin.

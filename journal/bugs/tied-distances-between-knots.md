@@ -27,3 +27,12 @@ thousands of duplicates, which no codes can rank.
 **Cost.** About twice the lists on such data. With a quantile, two of seven builds read over 100 lists, as in the last row.
 
 **Tests.** `test_tied_distances.py`, `TiedDistancesTest`.
+
+## The precise tier
+
+A default build with `--recall-quantile 0.9` answered 88% of 300 queries at the target at k = 19. That was no sampling error: of 4,000 queries,
+85% reached it at k = 19 and 71% at k = 24. Those values of k read the precise lists, whose counts were measured only at k = 10 and 100, without regard to
+ties, and fell from 96 to 16 between them.
+
+The first page of the precise tier is now measured at the ends of the groups too, and its count never falls as k grows. All 4,000 queries then reach the target at
+k = 10 to 29, with 170 lists.

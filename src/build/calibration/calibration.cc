@@ -1,6 +1,7 @@
 #include "build/calibration/calibration.h"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -14,6 +15,7 @@
 #include "build/calibration/gate_round.h"
 #include "build/calibration/interpolated_curve.h"
 #include "build/calibration/knot_fit.h"
+#include "build/calibration/pooled_queries.h"
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
 #include "build/calibration/recall_requirements.h"
@@ -103,6 +105,18 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
   return absl::OkStatus();
 }
 
+// The precise counts are interpolated between values of k, like those of the knots.
+void MoveFirstPagesToTieEnds(const RecallScorer& scorer, std::span<ExclusionCase> cases) {
+  std::vector<uint32_t> ks;
+  std::vector<ExclusionCase*> first_pages;
+  for (ExclusionCase& exclusion : std::views::reverse(cases)) {
+    if (exclusion.excluded_count > 0) continue;
+    ks.push_back(exclusion.k);
+    first_pages.push_back(&exclusion);
+  }
+  for (size_t i = 0; const uint32_t k : ChooseMeasuredKs(ks, scorer)) first_pages[i++]->k = k;
+}
+
 // With a precise tier, the deep cases are costly and rare, so only some queries measure them.
 absl::Status MeasureExclusions(const pb::CalibrationState& state, const ProbeModel& model,
                                size_t query_index, QueryEvaluator& evaluator,
@@ -114,6 +128,7 @@ absl::Status MeasureExclusions(const pb::CalibrationState& state, const ProbeMod
       exclusion.is_skipped = exclusion.excluded_count >= kMinSmoothK || exclusion.k > kMinSmoothK;
     }
   }
+  MoveFirstPagesToTieEnds(evaluator.scorer(), cases);
   return MeasureExclusionCurves(state.report().promise().target(), state.has_extended_curves(),
                                 model, cases, evaluator, sample);
 }
@@ -206,13 +221,6 @@ void StoreFrequentQueries(Samples samples, std::span<const FitQuery> queries,
   }
 }
 
-size_t PredictListCount(const pb::ProbeKnot& knot, const pb::RecallCurve& curve,
-                        std::span<const float> affinities) {
-  const double prediction = EvaluateRegression(knot.regressions(0), curve.features(), affinities);
-  return std::min<size_t>(RoundListCount(ApplyLink(knot.link(), prediction)),
-                          knot.max_list_count());
-}
-
 // At the knots for which `sample` has a curve.
 SampleMoments ComputeFittedRecalls(const pb::ProbeModel& model, const pb::QuerySample& sample,
                                    std::span<const float> affinities) {
@@ -278,7 +286,21 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
   }
   *model.mutable_sample_bounds() =
       FitSampleBounds(samples, model.anchors(), recalls, state.report().promise().target());
+  FitPooledQueryModel(samples, state.metric(), state.report().promise().target(), model);
+  state.clear_pooling_sources();
   return absl::OkStatus();
+}
+
+// A knot within a large group of ties needs few lists, but a k just above the previous group needs
+// as many as the end of that group.
+void MakePreciseCountsMonotonic(pb::ProbeModel& model) {
+  uint32_t min_count = 0;
+  for (pb::ProbeKnot& knot : *model.mutable_knots()) {
+    for (pb::PrecisePoint& point : *knot.mutable_precise_points()) {
+      point.set_list_count(std::max(point.list_count(), min_count));
+    }
+    if (!knot.precise_points().empty()) min_count = knot.precise_points(0).list_count();
+  }
 }
 
 absl::Status FitExclusions(Samples samples, bool accepts_saturation, pb::CalibrationState& state) {
@@ -300,6 +322,7 @@ absl::Status FitExclusions(Samples samples, bool accepts_saturation, pb::Calibra
     if (!status.ok()) coarse_knots.push_back(&knot);
   }
   for (pb::ProbeKnot* knot : coarse_knots) knot->clear_exclusions();
+  MakePreciseCountsMonotonic(*state.mutable_model());
   state.mutable_model()->set_calibrated_page_count(kMaxPageCount);
   return absl::OkStatus();
 }
@@ -313,6 +336,7 @@ absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, const Calibrat
   switch (state.round()) {
     case pb::CALIBRATION_ROUND_PILOT:
       FitPilotModel(samples, state);
+      StorePoolingSources(samples, state);
       return pb::CALIBRATION_ROUND_FIT;
     case pb::CALIBRATION_ROUND_FIT:
       RETURN_IF_ERROR(FitFinalModel(samples, accepts_saturation, state));
@@ -422,6 +446,9 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     QueryEvaluator evaluator(searcher, query, queries.exact_neighbors[i]);
     RETURN_IF_ERROR(MeasureQuery(state, model, queries.first_query + i, queries.written_ids,
                                  evaluator, sample));
+    if (state.round() != pb::CALIBRATION_ROUND_FIT) continue;
+    RETURN_IF_ERROR(
+        MeasurePooledQuery(state, model, queries.first_query + i, query, searcher, sample));
   }
   return samples;
 }

@@ -155,6 +155,13 @@ absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb:
   return absl::OkStatus();
 }
 
+size_t PredictListCount(const pb::ProbeKnot& knot, const pb::RecallCurve& curve,
+                        std::span<const float> affinities) {
+  const double prediction = EvaluateRegression(knot.regressions(0), curve.features(), affinities);
+  return std::min<size_t>(RoundListCount(ApplyLink(knot.link(), prediction)),
+                          knot.max_list_count());
+}
+
 absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t excluded_count,
                                Queries queries, pb::ProbeKnot& knot, bool accepts_saturation) {
   const absl::StatusOr<ProbePolicy> policy =

@@ -34,4 +34,8 @@ absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t exclud
 void FitPrecisePoint(const pb::RecallPromise& promise, uint32_t removed_count,
                      std::span<const FitQuery> queries, pb::ProbeKnot& knot);
 
+// The count that a result of FitFinalKnot gives the query of `curve`.
+size_t PredictListCount(const pb::ProbeKnot& knot, const pb::RecallCurve& curve,
+                        std::span<const float> affinities);
+
 }  // namespace flashvec

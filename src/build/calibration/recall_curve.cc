@@ -14,9 +14,6 @@
 namespace flashvec {
 namespace {
 
-// No query reads more lists than this, whatever the target.
-size_t GetListLimit(size_t k) { return 4096 + k; }
-
 // Adds points to the curve of one query at one k.
 class CurveBuilder {
  public:

@@ -26,6 +26,9 @@ inline constexpr uint32_t kCurveExtensionFactor = 8;
 // The strength that the pilot compares with none.
 inline constexpr float kRedundancyPenalty = 0.5F;
 
+// No query reads more lists than this, whatever the target.
+inline size_t GetListLimit(size_t k) { return 4096 + k; }
+
 std::vector<uint32_t> ListKnotKs(const pb::ProbeModel& model);
 
 // Appends to `sample` one curve for each knot of `model`, of which only k and the feature list

@@ -29,10 +29,8 @@ constexpr double kDistanceQuantile = 0.998;
 constexpr double kOuterRatioToMaximum = 1.05;
 constexpr double kMaxOuterRatioToInner = 5;
 // A query at the center of a cluster of a low intrinsic dimension is at most half as far from it as
-// from the nearest anchor. The inner limit applies to such queries, and the outer one to others.
+// from the nearest anchor.
 constexpr double kMaxCenterDistanceRatio = 0.25;
-// A query at a center reads many times the lists, so that outer limit has a further margin.
-constexpr double kCenterLimitMargin = 1.3;
 
 // A query is in a missed region if this many nearest ones, including itself, exceed the allowed
 // miss rate by this factor on average.
@@ -84,11 +82,8 @@ double FitMinCenterDistanceRatio(Samples samples, const pb::QueryAnchors& anchor
     negated_ratios.insert(
         -ComputeCenterDistanceRatio(anchors, kL2, sample->vector(), affinities, distance));
   }
-  const std::vector values(negated_ratios.begin(), negated_ratios.end());
-  const double median = GetQuantile(values, 0.5);
-  const auto [inner_limit, outer_limit] = ComputeLimits(values, kDistanceQuantile);
-  return std::max(std::min(kMaxCenterDistanceRatio, -inner_limit),
-                  -median - kCenterLimitMargin * (outer_limit - median));
+  return std::min(kMaxCenterDistanceRatio,
+                  -GetQuantile({negated_ratios.begin(), negated_ratios.end()}, kDistanceQuantile));
 }
 
 // Omits the samples whose index modulo kFoldCount is `held_out_fold`.
@@ -168,6 +163,10 @@ std::vector<const pb::QuerySample*> SelectCoveredSamples(Samples samples,
 }
 
 }  // namespace
+
+double ComputeOuterLimit(const std::vector<double>& values) {
+  return ComputeLimits(values, kFeatureQuantile).second;
+}
 
 pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchors,
                                  std::span<const SampleMoments> recalls, double target) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "flashvec/internal/calibration.pb.h"
 #include "util/sample_statistics.h"
@@ -15,5 +16,8 @@ namespace flashvec {
 pb::SampleBounds FitSampleBounds(std::span<const pb::QuerySample* const> samples,
                                  const pb::QueryAnchors& anchors,
                                  std::span<const SampleMoments> recalls, double target);
+
+// A limit that hardly any new query exceeds, from the `values` of held-out queries.
+double ComputeOuterLimit(const std::vector<double>& values);
 
 }  // namespace flashvec

@@ -51,11 +51,15 @@ bool IsConsistentCurve(const pb::RecallCurve& curve, int feature_count) {
 }
 
 bool IsConsistentSample(const pb::QuerySample& sample, int64_t dimension) {
+  const auto are_consistent = [](const auto& curves) {
+    return std::ranges::all_of(curves, [](const pb::RecallCurve& curve) {
+      return IsConsistentCurve(curve, kProbeFeatureCount);
+    });
+  };
   return sample.vector_size() == dimension && AreVectorComponents(sample.vector()) &&
-         std::ranges::all_of(sample.curves(),
-                             [](const pb::RecallCurve& curve) {
-                               return IsConsistentCurve(curve, kProbeFeatureCount);
-                             }) &&
+         (sample.pooled_curves().empty() || sample.pooled_vector_size() == dimension) &&
+         AreVectorComponents(sample.pooled_vector()) && are_consistent(sample.curves()) &&
+         are_consistent(sample.pooled_curves()) && are_consistent(sample.relative_curves()) &&
          std::ranges::all_of(sample.filter_curves(), [](const pb::FilterCurve& filter) {
            return IsConsistentCurve(filter.curve(), kFilterFeatureCount);
          });

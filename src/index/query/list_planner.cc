@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "index/attributes/code_filter.h"
 #include "index/query/miss_estimate.h"
@@ -41,6 +42,14 @@ void ListPlanner::Start(const RoutingData& routing, const QuerySpec& query,
   difficulty_ = model.PredictDifficulty(nearest_groups_);
   anchor_distance_ = ComputeAffinities(model.proto().anchors(), routing.router->metric(),
                                        query.vector, affinities_);
+  log_pooling_factor_ = 0;
+  if (model.proto().has_pooled_queries()) {
+    const pb::PooledQueryModel& pooled = model.proto().pooled_queries();
+    log_pooling_factor_ = EvaluateRegression(
+        pooled.log_factor(), ComputePoolingFeatures(model.proto().anchors(), pooled.sample_mean(),
+                                                    routing.router->metric(), query.vector,
+                                                    affinities_, anchor_distance_));
+  }
   if (query.filter != nullptr && query.filter->IsFragmented()) {
     demand_.probe_k = std::max(demand_.probe_k, GetMinSampleSize(*routing.promise));
   }
@@ -116,8 +125,11 @@ RankingOptions ListPlanner::GetPreciseOptions() const {
 }
 
 size_t ListPlanner::ScalePreciseListCount(size_t typical_count) const {
-  const size_t factor = sample_coverage_ == SampleCoverage::kDense ? 1 : kOutlierListFactor;
-  return std::min(factor * ScaleGroupCount(typical_count, difficulty_), kMaxRankedListCount);
+  const double factor = sample_coverage_ == SampleCoverage::kDense
+                            ? ClampPoolingFactor(log_pooling_factor_)
+                            : kOutlierListFactor;
+  return std::min<size_t>(std::llround(factor * ScaleGroupCount(typical_count, difficulty_)),
+                          kMaxRankedListCount);
 }
 
 void ListPlanner::AddScores() {
@@ -135,16 +147,20 @@ void ListPlanner::AddScores() {
                             IsFrequentQuery(routing_->probe_model->proto().anchors(),
                                             routing_->router->metric(), query_->vector);
     return ChooseFilteredLists(
-        filtered_ranking_.AddRanking(ranking_, PredictListCount(), is_outlier));
+        filtered_ranking_.AddRanking(ranking_, PredictCorrectedListCount(), is_outlier));
   }
   const std::span<const ScoredList> candidates = ranking_.candidates();
-  const size_t count = std::max({PredictListCount(), sparse_list_count_, demand_.min_list_count});
+  const size_t count =
+      std::max({PredictCorrectedListCount(), sparse_list_count_, demand_.min_list_count});
   SetLists(candidates.first(std::min(count, candidates.size())),
            count >= candidates.size() && ranking_.IsComplete());
 }
 
 SampleCoverage ListPlanner::FindSampleCoverage() const {
   const ProbeModel& model = *routing_->probe_model;
+  if (log_pooling_factor_ > model.proto().pooled_queries().max_log_factor()) {
+    return SampleCoverage::kNone;
+  }
   const double min_ratio = model.proto().sample_bounds().min_center_distance_ratio();
   // Many lists are equidistant from the center of a cluster, so their scores predict little.
   const bool is_at_center =
@@ -175,7 +191,11 @@ bool ListPlanner::RaiseOutlierDemand() {
   const double factor =
       routing_->probe_model->GetOutlierFactor(demand_.probe_k, candidates[0].score);
   demand_.probe_k = static_cast<size_t>(factor * static_cast<double>(demand_.probe_k));
-  return factor > 1;
+  if (log_pooling_factor_ <= 0) return factor > 1;
+  const size_t corrected_count = PredictCorrectedListCount();
+  if (corrected_count <= candidates.size()) return factor > 1;
+  demand_.min_list_count = std::max(demand_.min_list_count, corrected_count);
+  return true;
 }
 
 // Tests every knot up to the probe k, so that a larger k never reads fewer lists.
@@ -193,6 +213,11 @@ size_t ListPlanner::PredictListCount() const {
   const std::span<const ScoredList> candidates = ranking_.candidates();
   const size_t limit = std::min(candidates.size(), model.GetCandidateLimit(demand_.probe_k));
   return model.CountLists(demand_.probe_k, candidates.first(limit), affinities_);
+}
+
+size_t ListPlanner::PredictCorrectedListCount() const {
+  const size_t count = PredictListCount();
+  return std::llround(ClampPoolingFactor(log_pooling_factor_) * count);
 }
 
 void ListPlanner::ChooseFilteredLists(bool is_ranking_sufficient) {

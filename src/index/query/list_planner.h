@@ -77,6 +77,8 @@ class ListPlanner {
   // Whether the limit of the model may have cut its predicted list count.
   bool ReachesCandidateLimit() const;
   size_t PredictListCount() const;
+  // The same with the correction for a pooled query.
+  size_t PredictCorrectedListCount() const;
   void ChooseFilteredLists(bool is_ranking_sufficient);
   void ChoosePreciseLists();
   void SetLists(std::span<const ScoredList> lists, bool is_exhaustive);
@@ -91,6 +93,8 @@ class ListPlanner {
   double difficulty_ = 1;
   std::vector<float> affinities_;
   float anchor_distance_ = 0;
+  // See PooledQueryModel.
+  double log_pooling_factor_ = 0;
   // Set by the first ranking, which is never of value lists.
   std::optional<SampleCoverage> sample_coverage_;
   bool doubles_lists_ = false;

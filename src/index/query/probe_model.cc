@@ -10,6 +10,7 @@
 
 #include "index/query/filter_model.h"
 #include "index/query/probe_features.h"
+#include "index/query/query_anchors.h"
 #include "util/portable_math.h"
 
 namespace flashvec {
@@ -158,8 +159,9 @@ bool IsValidLink(const pb::ProbeLink& link) {
          std::ranges::adjacent_find(predictions, std::greater_equal<>()) == predictions.end();
 }
 
-bool IsValidRegression(const pb::ProbeRegression& regression, size_t anchor_count) {
-  return regression.weights_size() == kProbeFeatureCount && IsFinite(regression.intercept()) &&
+bool IsValidRegression(const pb::ProbeRegression& regression, size_t anchor_count,
+                       int feature_count = kProbeFeatureCount) {
+  return regression.weights_size() == feature_count && IsFinite(regression.intercept()) &&
          std::ranges::all_of(regression.weights(), IsFinite) &&
          (regression.affinity_weights().empty() ||
           std::cmp_equal(regression.affinity_weights_size(), anchor_count)) &&
@@ -242,6 +244,12 @@ absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
     if (!IsValidRegression(component, 0)) {
       return absl::InvalidArgumentError("the probe model has malformed sample_bounds");
     }
+  }
+  if (const pb::PooledQueryModel& pooled = proto.pooled_queries();
+      proto.has_pooled_queries() &&
+      !(anchors.count() > 0 && IsValidRegression(pooled.log_factor(), 0, kPoolingFeatureCount) &&
+        std::ranges::all_of(pooled.sample_mean(), is_in_range))) {
+    return absl::InvalidArgumentError("the probe model has malformed pooled_queries");
   }
   const auto is_valid_regression = [&](const pb::ProbeRegression& regression) {
     return IsValidRegression(regression, anchors.count());

@@ -24,6 +24,8 @@ constexpr double kMaxRoundingDistance = 1e-12;
 // Most anchors have less, and hardly move the weighted mean.
 constexpr double kMinCenterAffinity = 1e-3;
 
+constexpr double kMaxLogPoolingFactor = 2;
+
 // Valid until the thread's next call.
 std::span<const float> CopyNormalizedQuery(Metric metric, std::span<const float> query) {
   thread_local std::vector<float> normalized_query;
@@ -101,6 +103,31 @@ double ComputeCenterDistanceRatio(const pb::QueryAnchors& anchors, Metric metric
     center_distance += offset * offset;
   }
   return center_distance / anchor_distance;
+}
+
+PoolingFeatures ComputePoolingFeatures(const pb::QueryAnchors& anchors,
+                                       std::span<const float> sample_mean, Metric metric,
+                                       std::span<const float> query,
+                                       std::span<const float> affinities, float anchor_distance) {
+  // The bandwidth keeps a query that is its own anchor near the others.
+  const auto get_log_distance = [&](double distance) {
+    return static_cast<float>(PortableLog2(distance + anchors.bandwidth()));
+  };
+  const double center_ratio =
+      ComputeCenterDistanceRatio(anchors, metric, query, affinities, anchor_distance);
+  double squared_sum = std::numeric_limits<float>::min();
+  for (const double affinity : affinities) squared_sum += affinity * affinity;
+  // The minimum keeps a manifest with another dimension from reading out of bounds.
+  const size_t dimension = std::min(query.size(), sample_mean.size());
+  return {get_log_distance(ComputeSquaredDistance(
+              CopyNormalizedQuery(metric, query).first(dimension), sample_mean.first(dimension))),
+          get_log_distance(center_ratio * anchor_distance), get_log_distance(anchor_distance),
+          static_cast<float>(PortableLog2(squared_sum))};
+}
+
+double ClampPoolingFactor(double log_factor) {
+  // The argument order maps NaN to 1.
+  return PortableExp2(std::min(kMaxLogPoolingFactor, std::max(0.0, log_factor)));
 }
 
 bool IsFrequentQuery(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query) {

@@ -3,6 +3,7 @@
 // centroid scores need different list counts if they lie in different regions of the index.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <span>
 #include <vector>
@@ -32,6 +33,20 @@ float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
 double ComputeCenterDistanceRatio(const pb::QueryAnchors& anchors, Metric metric,
                                   std::span<const float> query, std::span<const float> affinities,
                                   float anchor_distance);
+
+inline constexpr int kPoolingFeatureCount = 4;
+using PoolingFeatures = std::array<float, kPoolingFeatureCount>;
+
+// Logarithms that distinguish the mean of several sample queries from a single one: of its squared
+// distances from `sample_mean`, from the affinity-weighted mean of the anchors and from the nearest
+// anchor, and of the sum of its squared affinities. `anchors` must not be empty.
+PoolingFeatures ComputePoolingFeatures(const pb::QueryAnchors& anchors,
+                                       std::span<const float> sample_mean, Metric metric,
+                                       std::span<const float> query,
+                                       std::span<const float> affinities, float anchor_distance);
+
+// The factor, from 1 to 4, for the list count of a query with the base-2 `log_factor`.
+double ClampPoolingFactor(double log_factor);
 
 // Whether the canonical `query` is one of the `frequent_queries`, apart from rounding.
 bool IsFrequentQuery(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query);
