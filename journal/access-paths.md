@@ -82,3 +82,20 @@ roofline is near all of a filter's own lists. One independent value on `text` mi
 
 Training for each frequent value. [A better prediction](attribute-filters.md#absolute-score-gaps) recovered most of the margin
 instead. Bands of one list for integers that are only compared for equality. Calibrating disjunctions, which now get the margin and the checks of fragmented filters.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+An attribute can have *value lists*: one more copy of the rows, divided by its values, in the flash of about 1.5
+copies. A query reads them if its filter matches under 20% of the
+rows near it, and requires a condition on that attribute, or an `$or` of such conditions. Without them, a filter for a share s of the rows reads
+about 0.7 / s times the bytes, and more if they are far from the query.
+
+| Attribute | Has value lists |
+| --- | --- |
+| That of `--selective-attribute` | Always, if necessary in place of copies. Each value has its own lists, or shares one with adjacent values |
+| The others | While all replicas stay within the flash budget with at least four copies, which is about five attributes at 64 dimensions. Those with rare values and few entries come first, and otherwise the order of `--attribute-columns` decides. Nulls and values with over 35% of the rows take no room; a list takes it for each element |
+| Further ones with rare values | In a copy that two or three of the last scalar attributes share. One value then needs about 15 or 40 lists of each partition, instead of 1 for a string and 6 for a number |
+
+To size a fleet, give `plan` a `bench` run of the index with its attributes and a typical `--filter`.

@@ -131,3 +131,77 @@ prediction could read fewer lists.
 
 Calibrating on the audited filters. Value lists for three replicas of 128 dimensions, in place of copies, other than
 for the selective attribute. An index above 2.2 million rows.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Each entry of a list takes log2(distinct values + 1) more bits for each attribute, or log2(range / step) above 100,000
+values: 18 bits for prices up to 2,500.00, but up to 64 for unrounded floats, so round those. The longest distinct lists of an
+attribute, up to 200,000 elements in all, are in RAM. Every entry has room for the longest of the others, so many long lists make all
+queries read more. RAM also holds about 50 bytes of histograms and two sampled entries for each list.
+An index without attributes pays nothing.
+
+A query estimates the matching share of each nearby list from RAM, orders the lists by their expected results, and
+predicts how many to read, all before the first read. Each build fits that prediction to as many as 100 ranges for each
+attribute and 100 conjunctions, which it samples from the rows. Their shares go down to 0.1%, or to k rows, below which
+an answer is exact. The margin is three standard deviations of the
+recall between those filters. The gate checks new ones, and the audit the filters of real traffic.
+
+No sample covers all filters, so every filtered query also checks its own scan. It reads a further batch if it found
+fewer than k ids, or if it estimates that it has missed too many. That depends on the request
+and the version, never on load or time. A range that has matches near the query rarely needs it. Others cost more:
+
+| Filter | Cost |
+| --- | --- |
+| `$in`, `$nin` or `$ne` on an attribute with over 32 values (96 / attributes, with more than three) | At least 1.4 times the lists of a range with the same share, and at least 40 lists |
+| These on any attribute, if they exclude the rows near the query | Usually one or two further batches. Without the brands of the nearest 1,000 rows, k = 1,000 reads 12 to 14 times the unfiltered bytes |
+| A range that has few matches near the query | At least 40 lists, and often one further batch |
+| One that reads value lists | At least 40 lists, if as many have matches. If its share exceeds 0.4% + k / 2,000 and its first distances are unusually dense, as behind removed rows, it may read further batches or the precise lists. That can triple the mean reads of an independent filter at a k up to 3, and adds up to 30% at k = 10 |
+| Any, with a query that is frequent in the sample or outside it | Twice the matching entries, and at least 40 lists |
+| A value with under about 0.5% of the rows | Further batches until it has about the lists of k = 40 |
+| With `exclude_ids` of earlier pages | Further batches until the rows that all pages missed are few compared with k |
+| One that leaves only distant rows, or removes over about k / 4 more rows before the k-th result than chance explains | Usually a further batch. If the codes cannot rank those rows, the precise lists or else a refusal |
+
+A query whose lists cannot be ranked or read within its timeout fails with `RESOURCE_EXHAUSTED` before it reads any,
+and the message gives the time that it needs. The same test precedes each further batch. That time comes from the node's recent filtered scans. While it refuses
+queries and measures none, each thread times 4 MB of a refused scan in the background every 0.5 s.
+`RESOURCE_EXHAUSTED` is also the answer to a query with too few matches among its nearest 500,000 lists,
+about 12 million rows, or 300 million with value lists. A filtered query asks every shard that has one of its groups.
+
+## Bytes by filter
+
+`python -m benchmarks.check_filters DATASET --directory DIR --row-count N --query-count 300` made one run each, with unseen queries,
+six attributes, k from 1,000 to 3,000 and a target of 0.9. Every filter had a mean recall of at least 0.91, and no query was below 0.8.
+
+| Dataset | Rows | `--build-arguments` |
+| --- | --- | --- |
+| `rec` | 500,000. The ratios at 10% grow with the index | `--k-range 1000:3000 --max-excluded-ids 1000` |
+| `text` | 1,000,000 | None |
+| `tower` | 1,000,000. `topic` and `brand` share value lists | `--k-range 1000:3000` |
+
+| Bytes relative to no filter | Rows | `rec` | `text` | `tower` |
+| --- | --- | --- | --- | --- |
+| No filter | 100% | 1.09 MB | 0.89 MB | 2.27 MB |
+| `price` range | 50%, 10%, 1%, 0.01% | 1.9, 1.8, 1.3, 0.4 | 1.9, 2.3, 2.1, 0.7 | 1.7, 1.5, 0.9, 0.5 |
+| One `country` | 50%, 10%, 1%, 0.01% | 1.9, 1.4, 0.3, 0.2 | 1.8, 1.6, 0.9, 0.3 | 1.6, 1.1, 0.3, 0.2 |
+| `topic` range, correlated | 50%, 10%, 1%, 0.01% | 3.3, 2.5, 1.2, 0.2 | 7.4, 5.9, 1.4, 0.5 | 6.0, 4.7, 1.8, 0.3 |
+| One `brand`, correlated | 10% | 1.6 | 2.4 | 3.2 |
+| A boolean | 10% | 1.4 | 1.6 | 1.0 |
+| One or two elements of the list `tags` | 0.15%, 0.3% | 0.2, 0.4 | 0.3, 0.6 | 0.2, 0.3 |
+| A rare `country` or `brand`, and a `price` range | 0.1%, 0.01% | 0.4, 1.4 | 0.8, 1.8 | 0.4, 2.3 |
+| Three conditions of 10% | 0.1% | 3.0 | 7.1 | 3.0 |
+| An `$or` of a `country` and `tags` | 1.3%, 0.15% | 0.8, 0.4 | 1.0, 0.6 | 0.6, 0.3 |
+| A boolean and an `$or` of three; six wide conditions | 50%, 52% | 2.8, 2.9 | 2.5, 2.4 | 2.4, 2.4 |
+
+With release 0.3.0 and all rows, on an otherwise idle reference node with memory-backed drives and a timeout of 20 ms, one run each:
+
+| Filter | Client | `rec`: mean | Refused | `text`: mean | Refused |
+| --- | --- | --- | --- | --- | --- |
+| `topic` at 10%, 10 queries/s for 60 s | C++ | 9.3 ms | 3.8% | 8.7 ms | 1.7% |
+| `country` at 10%, 20 queries/s for 8 s | C++ | 7.8 ms | 1.3% | 5.9 ms | 0 |
+| | gRPC | 7.6 ms | 0 | 6.1 ms | 0 |
+| The same, 200 queries in turn at k = 2,000 | Python | 7.9 ms | | 5.2 ms | |
+
+So a filter that is far from its queries misses the service level there, and needs a longer timeout. Its cost varies
+severalfold between queries, and the costliest ones are refused.

@@ -57,6 +57,26 @@ up and read 1,996 lists instead of 277, so the saving is six.
 Some builds leave the id index in the store. I allowed lookups there too, at a higher price, but one update then failed every selective filter that
 it met during an outage of the store. A scan as the fallback would give other ids for the same revision. Such versions now always scan.
 
-[docs/reference/filters.md](../docs/reference/filters.md#measurements) has the figures. The roofline of a warm query is its lists plus one distance for each
+[The last section](#the-rules-in-detail) has the figures. The roofline of a warm query is its lists plus one distance for each
 matching update. With 26% of the rows updated, a filter for 10% also finds too few matches in its lists and reads twice as many.
 Written rows once hid such a shortfall, at a recall of 0.70, so those lists are now judged by their own results. The distances are linear in the updates, which is why the limit exists; cells like those of written rows would remove it.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+An updated row stays in the value lists of its old value until the next compaction. A selective filter therefore
+looks up the rows that match only by an update, like `get`, and computes their exact distances. A node reads each such row once, and
+then keeps it in `node.write_memory_mb`, with 4 bytes for each dimension. A query that times out while it reads many of them
+leaves that to the background, so a retry succeeds.
+
+A filter reads the other lists instead, like one without value lists, if that is cheaper: above about 80,000 matching updates for
+10% of the rows, and 350,000 for 2% or less at 64 dimensions.
+It always does if the id index is only in the object store, since a search must not depend on that.
+
+`benchmarks.check_filter_updates` gave random rows of `text` random prices. The bytes include the lookups, and the recall was at least 0.93.
+
+| Bytes relative to no filter | No updates, or one | 5% updated | During 50,000 updates/s | Afterwards, with 26% updated |
+| --- | --- | --- | --- | --- |
+| `price` range for 1% | 2.1 | 2.0 | 2.0 | 2.3 |
+| `price` range for 10% | 2.3 | 2.0 | | 5.0 |

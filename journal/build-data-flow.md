@@ -91,3 +91,65 @@ A run of that commit on all of `sift` reached its time limit before it finished.
 
 Peak resident memory of a whole single-threaded build with a limit of 640 MiB, before learned spilling:
 353 MiB for 1M rows sorted by topic, and 320 MiB for 1M identical rows plus 100,000 others.
+
+## The stages of 0.5.0
+
+| Stage | One task for | Work |
+| --- | --- | --- |
+| `pin` | The build | Lists the input files, records their sizes and times, and samples `--queries` |
+| `route-writes`, `merge-writes` | As `scan`, 16 MiB of the log, or a bucket of ids | Only with writes: send each row and each write to the bucket of its id, and store the live rows. `pin` then repeats with those |
+| `scan` | 15,000 or more rows; whole Parquet row groups | Validates every row, computes the digests, draws the samples |
+| `check-ids` | 2 million ids | Finds repeated ids. Skipped when ids are row indices. |
+| `check-space` | The build | Compares the embedding spaces of the input, the queries and the served version |
+| `train` | The codec, the tree, 500 queries | Chooses precision and list size, trains the partition tree, bounds each query's exact neighbors |
+| `route-sample`, `train-partitions`, `build-tree` | A coarse cluster | Train the tree in two levels, above about 25 million vectors |
+| `assign` | As `scan`, or 100,000 logged queries | Sends each vector and each training query to its partition, and finds the calibration queries' exact neighbors |
+| `store-rows` | A partition | Writes its stored vectors and a sample of them |
+| `search` | A partition | Synthesizes training queries, and sends each to the partitions that may hold its results |
+| `size-lists` | A sample of a partition | For a fleet, chooses the copies with which the hot lists fit on a node |
+| `cluster` | A partition | Measures each vector's demand, clusters the vectors into lists, and tells each query the scores of its results |
+| `price`, `trial` | A partition | Rounds that measure each query's need, set the lists' prices and train their routing vectors, from the choices of an eighth of the vectors: two up to 200,000 vectors, four below a million, then twelve |
+| `spill` | A partition | Proposes each vector to the lists that its queries read, across partition boundaries |
+| `pack` | A partition | Fills and encodes the lists |
+| `verify` | A partition, the router, the partition graph | Reads every list back, and compares it with the rows of its ids |
+| `shard` | The build, a partition | Designs the overlapping shards from the query sample, and meanwhile reads the stored vectors back |
+| `measure`, `calibrate` | 1 to 100 queries | Up to five rounds that fit the probe model and apply the recall gate |
+| `shuffle` | 256 segments or 128 MB | An extra pass after any stage that sends to more than 256 destinations |
+
+A compaction replaces the stages that train by `read-entries`, which reads the old lists.
+
+Beyond 30 million vectors a task takes several partitions: fewer if many queries need them, and toward the
+end of a stage. If no probe count reaches the recall target, the build calibrates again with fewer skipped groups, twice at
+most. Then `raise-precision` adds bits and the build repeats from `cluster`, with the initial skipped
+share, at most four times and last with the raw encoding. `--bits-per-dimension` turns that off. With the raw encoding, a last
+calibration scores eight times the groups and tries eight times the lists.
+
+1. `check-ids` proves that the input's ids are distinct, and `scan` sums a 128-bit digest of them.
+2. `verify` decodes the stored lists, sums the same digest of their primary entries, and checks that
+   the routing data covers every list, and that any precise lists hold each primary's id once.
+   `shard` sums a digest of the stored vectors.
+3. No manifest is written unless both digests equal those of the input.
+4. Nor is one written unless each entry has its own vector and attributes. `verify` encodes every list again
+   from the rows of its ids, and compares the bytes. Those rows are the partition's stored vectors and the spill
+   copies that it received, and a third digest proves that the copies are stored vectors of other partitions.
+5. With writes, further digests prove that the buckets received each row and each write once, and that the version
+   stores exactly the live rows that they produced.
+
+`flashvec verify INDEX` repeats steps 2 and 3 on a stored version, checks the write log after it, and counts the live rows.
+`flashvec export-ids` writes their ids. Both hold the written ids in RAM. They run on one machine, whose bandwidth to the store bounds them: `verify` reads
+the whole version, and `export-ids` only its lists. A `.u64bin` file holds fewer than 2^32 ids, so `export-ids`
+refuses a larger version.
+
+| Event | Result |
+| --- | --- |
+| A non-finite value, a zero vector under cosine, a wrong dimension, a truncated file | The build fails, naming the file and the row |
+| A repeated id | The build fails before training, naming the id and both files and rows |
+| An input file, even an empty one, changes size or modification time, or is deleted, before the last stage | The build fails, naming the file |
+| Its rows change between `scan` and `assign` with the same size and time | The same; `assign` compares a digest of the rows |
+| The export is unfinished, or its ids are ambiguous | `pin` refuses it |
+| A file is added to an input directory after `pin` | It is not part of the snapshot |
+| A task output is missing, truncated, corrupt, or that of another task | Its first reader names the task, which runs again |
+| It then gives another result, as `pin` does after its files changed | The build fails, naming the stage |
+| An object that the controller wrote for a stage is lost | The stage is planned again |
+| A worker loses, repeats or swaps rows, or writes malformed records, under valid checksums | The build fails, at the latest on the digests |
+| A stored version is damaged | `flashvec verify` names the object. No node loads a damaged object; damage to the stored rows, which nodes do not read, fails audits and rebuilds |

@@ -105,7 +105,7 @@ because consecutive partitions share only half of their owners.
 ## 200 billion again
 
 `scale_benchmark` at 412d4b6 with the benchmark's changes of ba6bef4, on quiet 8-core VMs;
-[building.md](../docs/internals/build-pipeline.md#cost-and-scale) has the results. With
+[Cost and scale](#cost-and-scale) has the results. With
 three copies the process reached 17.2 GiB in the shuffle after `spill` and 18.1 GiB in `pack`, over the goal of 16, of which
 about 2 GiB is the profiled build. The planner held a stage's segment references twice while it parsed the summaries. It now
 parses them in batches, and **that change is unmeasured**. Planning one stage took up to 137 s. Two runs filled their 24 GB
@@ -114,7 +114,7 @@ disk at `pack` or just after it, and the outputs of some finished stages were de
 ## With the id index and twelve trials
 
 The 14 TB for each node above were an error of the benchmark, whose partition graph had other list counts than its shards. It now reports
-1,150 bytes per vector, and `tests/test_scale_benchmark.py` runs it. [building.md](../docs/internals/build-pipeline.md#cost-and-scale) has two runs from shortly before 95253d47, neither of which ended.
+1,150 bytes per vector, and `tests/test_scale_benchmark.py` runs it. [Cost and scale](#cost-and-scale) has two runs from shortly before 95253d47, neither of which ended.
 That of 200 billion filled its 24 GB disk in `verify`. That of 20 billion was stopped while it repeated the training: its profile build, of 300,000 rows
 on 40 nodes, had failed calibration three times and raised the precision. The cause of that is unknown. Its rates come from a machine with four runnable threads for each core.
 
@@ -126,3 +126,87 @@ on 40 nodes, had failed calibration three times and raised the precision. The ca
 | Shards from whole partitions | [Measured](shard-fan-out.md) only on `rec`: 68% on one node instead of 80% |
 | One logged query for 200,000 rows, since `pin` keeps a million | Open, and not measured |
 | A projection with writes | Not done |
+
+## Memory
+
+`--worker-memory-mb` (default 2048) is the memory of one worker thread. The first stage estimates the
+requirement and refuses a build that would exceed it:
+
+```
+RESOURCE_EXHAUSTED: a worker needs 576 MiB for 1000000 vectors of dimension 128, but the worker memory limit is 95 MiB
+```
+
+A Parquet page is decoded whole, and some writers make a page of each row group. `pin` refuses a file
+whose first page needs more than half of the limit, and a sample of `--queries` that does not fit three times.
+`train` refuses distinct attribute values that take more than a twelfth of the limit.
+
+Shuffles use one buffer whatever the order of the input, and identical vectors are spread over up to
+32 partitions. A partition that still needs more than half of the limit, which takes tens of millions
+of identical vectors, fails the build with the same error.
+
+Tasks that hold an entry for each partition, about 40,000 vectors, reserve as many threads of one
+worker as they need for their memory. One thread suffices up to 30 billion vectors of 128 dimensions,
+and six up to 200 billion. A large enough worker must be running when the build starts, and the build
+waits whenever there is none. No task holds the router of a large index; tasks read its pages on demand.
+
+## Limits
+
+`pin` refuses a build that would exceed one of the first two.
+
+| Quantity | Bound |
+| --- | --- |
+| Partitions | About 7 million, so that the manifest stays under protobuf's 2 GiB: 280 billion vectors of up to 256 dimensions. `--partition-vectors` allows more |
+| An object on S3 | 10,000 parts of 10 MiB: at 200 billion vectors, float32 of up to 1,024 dimensions |
+| Tasks in a stage | 8,192 up to 4 billion vectors, rising to 65,536 at 33 billion |
+| The controller's memory | About 800 segment references for each task of a stage, and a few for each partition |
+| etcd | One key of about 300 bytes for each task |
+| The part of `--queries` that `pin` samples | 256 MiB, in evenly spaced ranges |
+
+## Store space in 0.5.0
+
+Vectors on their way to a partition, and spill copies on their way to a list, are deleted as soon as
+the tasks that read them have committed. The store holds the input about twice while `assign` is
+shuffled. From `spill` to `verify` it holds the stored vectors and each vector once more for every
+other partition that gets a copy of it. `peak_store_bytes` in the build's JSON reports the peak, the version included:
+2.2 times the input for 2 billion preset vectors, and 3.5 times for 3 million with 8 entries for each (commit 9737039).
+
+If an output is lost after its inputs were deleted, their producers run again first. For stored
+vectors that means all of `assign`, about a tenth of the build, and room for the input once more.
+Turn versioning off on the bucket, and let a store that reclaims space lazily, such as SeaweedFS,
+compact during the build.
+
+## Cost and scale
+
+`flashvec builds --json` has each stage's time and CPU, and a worker logs those of each task with its reads. These are single
+runs of benchmarks/fleet, on VMs whose cores take about twice the time of Zen 5. The `tower` builds shared their workers, and
+wait mostly for the tasks of the hottest partitions. Up to 5% of the workers a minute were killed, paused or cut off.
+
+| Data | Workers, cores | Seconds | CPU µs per vector |
+| --- | --- | --- | --- |
+| `tower --norm-sigma 0.25`, 10 million | 376, 282 | 417 | 1,211 |
+| The same, 100 million | 376, 282 | 1,928 | 821 |
+| `tower`, 40 million | 376, 282 | 1,596 | 2,525 |
+| Preset, 2 billion, with the four trials of release 0.4.0 | 1,014, 660 | 1,032 | 104 |
+
+`scale_benchmark` projects a size that cannot be run. It measures each stage's CPU time and traffic in a small real
+build of the preset at 128 dimensions. It then runs the real planner, tree, router, shard design, manifest and a node's loading of them on
+synthetic metadata, and the real scheduler in simulated time, with 5% of the workers lost each minute and 50 MB/s for each thread.
+
+```
+./run build scale_benchmark
+out/release/bin/scale_benchmark --directory /var/tmp/scale --vectors 2e10 --profile_vectors 300000 --worker_threads 800
+```
+
+That takes half an hour. 200 billion vectors need 32 GB of memory and over 24 GB of disk.
+
+| | 20 billion on 800 threads | 200 billion on 8,000, `--copies 1` |
+| --- | --- | --- |
+| Projected build | 11.6 hours, up to the fit of the probe model | 3.6 hours, up to `pack` |
+| Longest task | 2.4 minutes | 4.5 minutes |
+| Largest task | 0.8 GiB | 7.9 GiB (the tree) |
+| Planner | 7.5 GiB | 10 GiB |
+
+Neither includes writes. A version of 200 billion vectors takes 5.75 TB on each of 40 nodes, so the
+default server of `plan` holds three.
+
+At the last run, `scale_benchmark` ended with `CalibrationState has inconsistent sizes`, and overstated the bytes for each node.

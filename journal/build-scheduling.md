@@ -124,3 +124,45 @@ test hooks. Each of four builds has one kind of worker fault at three steps of e
 kind of controller fault at a task commit of every stage, at each change of the build's state and
 at four writes of the index's record. `FLASHVEC_FAULT_SEED` selects the data, the tasks and the
 pairing of the kinds. A transaction held back until after the next election must be rejected.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+| Event | Response | Setting in `[controller]` |
+| --- | --- | --- |
+| A worker misses a heartbeat by half an interval | An idle worker starts a backup attempt. | 10 heartbeats per lease |
+| It is silent for a whole lease | The attempt can no longer win, and the task goes to the front of the queue. After 25 such losses of one task the build fails. | `task_lease_s = 10` |
+| An attempt lags the winners' rate of CPU use by twice their median duration | An idle worker starts a backup, for at most 5% of the tasks at a time. | `min_straggler_delay_s = 3` |
+| S3 answers with 429, 500, 502, 503 or 504 | Each request is retried with backoff. An attempt that still fails counts against neither its task nor its worker. The build fails if no task of the stage finishes, or its planning is throttled, for an hour. | |
+| A task returns a store error | It is retried with exponential backoff, on a healthy worker if one can run it. At the limit the build fails with that error. | `max_task_failures = 8`, `retry_delay_s = 0.5` |
+| A task finds bad input | One more attempt confirms it, on another worker if one can run it, and the build fails. | |
+| A task finds an input file missing or changed | Workers may lack the mount, so the build fails only when every worker that can run the task has tried it, or at the limit. | `max_task_failures = 8` |
+| A committed output is missing or corrupt | Its task runs again, at most 3 times, after the producers of any of its inputs that were deleted. | |
+| 3 attempts in a row fail on a worker | It is quarantined, twice as long each time that it fails again afterwards. Until another worker succeeds in that stage, the fault may be the build's, and other builds still use it. `status` shows its last error. | `quarantine_duration_s = 15` |
+| The leader is killed, paused or cut off | Another controller continues from the committed tasks. Attempts in flight start again. | `leader_ttl_s = 5` |
+
+Heartbeats and leases stay in the leader's memory. etcd holds one key of about 300 bytes per task
+until the last stage ends, written in batches of up to 100.
+
+All objects of a build are below `builds/INDEX/VERSION-RANDOM/`. The leader deletes shuffle data
+as the build goes, losing attempts and other intermediate objects when the last
+stage has ended, and the rest when no retained version refers to it (`stored_versions`).
+A build's two keys in etcd, a few kilobytes, are deleted once no version uses
+its objects, and it has been over for a week or the index has had 100 later builds.
+
+Recall audits write below `audits/`, which the leader empties after each one.
+
+The collector touches only the builds that the catalog names, which include those that etcd has lost. While the
+manifest of a retained version is unreadable, it keeps that build and the earlier ones of its index, and logs
+the cause. On S3, add a lifecycle rule that
+aborts incomplete multipart uploads, which killed workers leave behind.
+
+| The index's earlier build with that id | The repeated command |
+| --- | --- |
+| Is unfinished | Follows it |
+| Is published, stored or cancelled | Reports that result and changes nothing, even after a rollback or `drop` |
+| Failed, or was lost with etcd | Starts a new build, unless the index has since been dropped |
+| Had other arguments | Fails with `INVALID_ARGUMENT` |
+
+An index remembers the ids of its last 1,000 builds, also after `drop` or the loss of etcd.

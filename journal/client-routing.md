@@ -87,3 +87,29 @@ half of the timeout at the latest exhausts the budget under load (2.0% against 1
 4,000 queries/s, two generators ran the two rules at the same time and swapped them for four runs:
 0.08, 1.17, 0.25 and 0.07% missed with the lenient rule, and 0.23, 0.29, 0.23 and 0.07% with the strict
 one. No gain was measured.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+The client reads the placement twice a second, and loads the table of a new version before its publication. `max_routing_table_bytes`, 256 MiB by
+default, limits the table of each version; the queries of a larger one go to any node.
+
+Among the replicas, and the cache replicas of a hot region, it prefers
+the node with the lower latency, backlog and number of pending requests.
+
+| Event | Reaction |
+| --- | --- |
+| The connection fails | The query is repeated at once. If no other node is connected, it waits for a reconnection: during the first second of the outage, and for at most half of its timeout |
+| No answer after 55% of the timeout | A hedge goes to another replica, if one is expected to answer in time |
+| A node that owes an answer ignores a ping | It gets no queries until it responds, and its pending ones are hedged |
+| `RESOURCE_EXHAUSTED` | A retry goes to another replica, on the same condition |
+| `UNAVAILABLE` | The query goes to another node. Until this one answers again, it gets one query after 100 ms, and then at intervals that double up to 2 s |
+| `UNAVAILABLE` from every node that was tried | The client opens further connections to their addresses, at most 8 in 2 s on each thread. If one leads to another node, as behind a TCP load balancer, it replaces the old connection and the query is repeated |
+| Stalled drives | The node is avoided for 100 ms |
+
+Except after a failed connection, or half of the timeout on a node that has failed or replied `UNAVAILABLE`,
+these attempts add at most 10% to the load. A query reaches at most three nodes, or eight with those that are paused or
+refuse every query.
+While hundreds of its queries time out and few are answered, the client refuses the excess itself with
+`RESOURCE_EXHAUSTED`. Timeouts during a stall of its own process, or on a failed or silent node, do not count.

@@ -87,3 +87,22 @@ and a lagging store together. A fault may cost time but never a right answer, so
   healthy cluster and pauses the leader, so that the clone stays unnamed. They show in 56, 12 and 2 of 400 seeds.
 - **A node that hears the leader need not call its peers.** An unfenced one would have slept for 15 s and lost its lease. The
   simulation recomputes the interval at each step, so only reading the gRPC driver showed it.
+
+## The quorums in detail
+
+A block-level clone of a machine can have exactly the evidence of a reboot, while the original still runs. So a process
+that takes over a vote from another boot or another machine is *unfenced*, and one rule covers it:
+
+**Every quorum ignores one unfenced vote.**
+
+Such a quorum has one more node than usual, so it shares at least two members with any quorum of the other kind, and only
+one of them can be the cloned one. The leader then names the new process and has that change acknowledged, which ends
+the lease and the vote of any original. That takes about 6 s, during which commands wait, and the process is then fenced.
+
+| Members | 3 | 4 | 5 | 6 | 40 |
+| --- | --- | --- | --- | --- | --- |
+| Nodes that must return from a power failure, for queries | 3 | 3 | 4 | 4 | 21 |
+| The same for changes | 3 | 4 | 4 | 5 | 22 |
+
+With fewer, the error names the missing nodes. Start one, or check that it has stopped and run
+`flashvec remove-node NODE --force`. For a running node, that command declares that its earlier process has stopped.

@@ -157,3 +157,40 @@ of a compaction, while geometry needed 123 lists at a recall of 0.907. Geometry 
 The row count and the embedding space were compared between versions at different revisions. The older one now gets the writes between
 them. A lookup of every written id would give its exact count, but the row sample gives an interval from one pass over the log, and the guard
 refuses only beyond that interval. The first version failed where the log was trimmed, or where a restore had raised the revision without a log.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+A replayed upsert sets only what it contained, so the export can add an attribute or the vectors of another model.
+
+| Command | Base revision of the new version |
+| --- | --- |
+| `build` | The last revision when it starts |
+| `rebuild` | The same. It compacts the served version; `--retrain` or `--queries` also trains the lists again |
+| `recalibrate`, `reshard` | That of the served version |
+
+An index whose rows are all deleted gets a version
+without rows, which accepts upserts. A build from files fails if the writes delete all of its rows.
+
+| 400,000 `tower` rows, k = 2,000 | CPU µs per vector | Lists per query | Recall | Upserted rows alone |
+| --- | --- | --- | --- | --- |
+| Build | 562 | 113 | 0.908 | |
+| Compaction of 10% replaced rows | 106 | 127 | 0.917 | 0.905 |
+| The tenth, when every row is replaced | 101 | 143 | 0.907 | 0.907 |
+
+These are from one run of `compaction_benchmark` on three shared cores. Upserted rows get their copies in the lists that the build's logged
+queries read, and other rows stand in for a short log. Above about 80 million rows, or fewer at a small k, geometry chooses the copies.
+
+The gate of every later `rebuild` and `recalibrate` also scores the rows that were upserted since the last export, on a sample of
+262,144 ids. If those alone miss the target, it raises the list counts, or trains with more bits if their codes are the cause. Rows
+unlike all others can therefore multiply the cost of every query, until the next build from an export.
+
+`publish`, `load` and `unload` of a compacted build act on its latest compaction. A query that names the old number is
+refused, so changed rows alone do not compact a canary.
+
+Any other publication goes first, and `recalibrate`, `reshard` and `rebuild` cancel a compaction of their version. A
+compaction needs the drive space of one more version. A failed one is repeated after a delay that doubles, up to ten
+minutes or its own duration.
+
+`publish` and `load` also refuse a stored version whose missing writes exceed the nodes' RAM budget.

@@ -26,3 +26,14 @@ thread had these peak resident sizes for a whole default build of that size, on 
 | 8,192 | 1,024 | 275 |
 
 The manual asks for 512 MiB. A large query log or many attributes were not measured, and do not count towards the 32 MiB.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Builds get worker threads in proportion to their `--priority`, from 1 to 1,000. The default is 10, also for compactions
+and audits, so a build with `--priority 30` gets three threads for each one of theirs. No running task is interrupted.
+
+A small build does not wait for the long tasks of a large one. A worker has one auxiliary thread for every two of its
+`worker.threads`. These run builds of up to 32 MiB of float32 vectors while the worker is busy with a build over four
+times as large. Allow 512 MiB of memory for each.

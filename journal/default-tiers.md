@@ -53,3 +53,51 @@ Precise lists came from a bisection into equal halves. In a NumPy prototype on 3
 The bytes of displaced answers, and their fan-out in a sharded fleet, were not measured.
 
 **Tests.** `tests/test_default_tiers.py`, `FixedPointEncodingTest`, `RefineClustersTest`.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Quantization misranks a fixed share of the k + e nearest rows of a request that excludes e ids, and those
+misses all fall among its k results. `--max-excluded-ids` decides which lists supply that precision:
+
+| `--max-excluded-ids` | The codes are sized for | The precise lists answer |
+| --- | --- | --- |
+| The default, at least 10,000, or at least 500 times the smallest k | k from 1,000, or from a tenth of the largest k, behind k removed rows: about 2.5 to 4 bits per dimension | Deeper results, and each smaller k at which calibration finds the codes too coarse. This is a *precise tier* |
+| Fewer | Every k and exclusion, with about a bit more for each doubling of (k + e) / k | Only queries that calibration does not cover |
+
+Larger entries get fewer copies, so that two replicas of the lists take at most 1,150 bytes per vector, and
+proportionally more above 128 dimensions. So may those of a large fleet. `--copies` overrides both.
+
+A request beyond `--max-excluded-ids` is refused. Within it, excluded and denied ids cost what they displace, not what they
+number:
+
+| Removed ids before the k-th result | The query reads |
+| --- | --- |
+| Up to one in 50 results, as with seen items that are far from the query | The same lists as without them |
+| More, as on page 2 | A second batch with the lists of a larger k. If all of `exclude_ids` would raise that k by at most half, the first batch has them |
+| More than calibration covers | Further batches until its own estimate meets the target |
+
+Calibration covers up to 10,000 of the nearest rows, the previous answer for k = e, and the first 8 to 32 successive pages. Later pages can take
+hundreds of times the reads of page 1, so allow a longer timeout.
+
+A precise tier is always raw, so no query is refused for its precision, and its list counts are calibrated. A k that `build` marks as
+`precise` reads it in the first batch. An answer that removed rows displace reads it in the second. With `--no-precise-lists`, the
+main lists must have that precision, which by default makes them raw.
+
+Raw precise lists store float32 components as 20-bit fixed-point values where that leaves the main lists more copies. The error is about the
+tolerance of a tie.
+
+Without a precise tier, a build gives the precise lists the finest encoding with which the version's replicas fit the flash budget of
+1,150 bytes per vector. If none fits, or the index has attributes, the version may take up to half of its
+drive quota, and `build` warns when that exceeds the budget. `build` and `versions` print the resulting precision.
+
+| Precise lists | They rank the results behind about |
+| --- | --- |
+| Raw, or none needed because the other lists are raw | Any number of removed rows |
+| Up to 12 bits per dimension, and at least 3 more than the other lists | 100 × k rows at 12 bits, and half as many for each bit less |
+| None, with `--no-precise-lists` or too little space | 3 × k to 5 × k rows, or `--max-excluded-ids` |
+
+In the table, k is that of the request.
+
+Precise lists have no copies, so a small k that needs them can read 1.5 times the bytes of a build with `--encoding raw`.

@@ -50,3 +50,15 @@ widths. Under `l2` that is at about 260,000 / sqrt(dimension) times the radius.
 alone lowers the recall against float64 to 0.52.
 
 **Tests.** `tests/test_distance_resolution.py`, `RecallScorerTest`.
+
+## The limits of a query
+
+A query is refused with `INVALID_ARGUMENT` if its distances to most rows would nearly tie. The message names the norms.
+
+| Cause | Limit | Remedy |
+| --- | --- | --- |
+| Under `l2` or `cosine`, the query is very far from the rows | About 260,000 / √dimension times the radius of the rows | Scale and center queries like the rows |
+| The distances underflow | They differ by under about 5e-41 | Multiply the vectors by a constant |
+| A component is too large | 1e15 | Divide them by a constant |
+
+A build fails if most of its sample queries would be refused. Rows that differ only in the last bit of their components count as duplicates.

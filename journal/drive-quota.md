@@ -28,3 +28,17 @@ with its next build, so no quota can replace that step.
 
 **Cost.** The former limit never fell below the size of eight copies without precise lists. A share can, so on nearly full drives
 a build omits them earlier, and the queries that need them are refused.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+A build sizes its version, with all replicas, for the index's *quota*. By default that is a fair share of the drives: they must
+hold two versions of every model tag and one more of the largest, small indexes leave the rest to large ones, and no version
+gets over a quarter.
+
+If a version does not fit, as after indexes were added, standby and rolled-back versions of any index give up replicas: first
+those beyond `controller.replicas`, then all but two. They regain them when there is space.
+
+A build that would exceed its fair share of that space has fewer copies and then fewer bits, until it is no larger than with 8 copies and no precise lists.
+After an index is added, the others give up that space with their next two builds.

@@ -79,3 +79,34 @@ The build is refused. Item-to-item search passes its input as the queries.
 
 Refusing them once a second tag exists made the recommended way to retrain an outage. Sending them to the
 newest tag gives wrong answers silently. They stay with the tag that they reached.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Each version stores about 1,000 of its rows, chosen by the hashes of their ids. Two such samples are in
+different spaces if:
+
+| Case | Evidence |
+| --- | --- |
+| Any | The dimensions differ |
+| They share 16 ids | The median id has moved by over 0.3 of the squared distance between unrelated rows. A query then keeps less than about half of its neighbors |
+| Ids are row indices | The same, if the rows have kept their similarities to each other and so are the same items |
+| Otherwise, from 128 rows | Hardly any row has its nearest neighbor in the other sample |
+
+Each version is compared with its predecessor, so a warm-started model may drift a little every day.
+
+A version of format 1 or 2 has no sample, and is instead searched for 64 rows of the new one. If both have
+explicit ids and share few of them, that also counts as a change. Two such versions of one dimension cannot be
+compared: they count as one space only if they have the same tag.
+
+### Queries of another space
+
+A recall that was calibrated on another model's queries says nothing about real ones.
+
+- The nodes' live sample is used only in the space of the version that answered it, and only while its tag
+  serves that space.
+- `--queries` are refused if they match the items no better than randomly rotated queries do, or if they
+  clearly match the items of the previous space better. A version keeps the sample of the last other space that
+  it or its predecessors succeeded, under any tag. `--allow-unrelated-queries` overrides
+  that. Isotropic queries or items pass, because a rotation does not change their recall.

@@ -54,3 +54,34 @@ Ground truth now keeps up to 16,384 ties, in the order of a hash of the id, so t
 is represented by a uniform sample. The float32 kernel only filters, and survivors are ranked in double
 precision. That showed that raw lists cannot rank inner products at an offset of 100,000 either, so they
 now subtract the mean vector.
+
+## Recall by dataset in 0.4.0
+
+`python -m benchmarks.check_recall DIR` builds with `--k-range 1000:3000 --max-excluded-ids 1000`, and
+checks 2,000 unseen queries against its own exact search, with a standard error of at most 0.0007. The lowest
+part is among 20 k-means cells of the queries and their fifths by lists read; a cell's standard error is about 0.003.
+Each dataset was built once, by commit 30c72fa, the generated one with a log of 200,000 queries.
+
+| Data | k | Excluded | Recall | Gate | Audit | Lowest part | MB per query | MB in 0.3.0 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `rec` | 1,000 | | 0.919 | 0.918 | 0.919 | 0.903 | 0.72 | 0.66 |
+| | 3,000 | | 0.910 | 0.909 | | 0.900 | 1.37 | 1.30 |
+| | 1,000 | The previous 1,000 | 0.951 | | | 0.921 | 3.91 | 2.78 |
+| `text` | 1,000 | | 0.907 | 0.907 | 0.907 | 0.901 | 0.50 | 0.46 |
+| | 3,000 | | 0.906 | 0.905 | | 0.898 | 0.94 | 0.85 |
+| | 1,000 | The previous 1,000 | 0.946 | | | 0.920 | 1.94 | 1.99 |
+| Generated, 10M | 1,000 | | 0.906 | 0.907 | 0.907 | 0.899 | 0.29 | 0.28 |
+| | 3,000 | | 0.907 | 0.906 | | 0.902 | 0.66 | 0.63 |
+| | 1,000 | The previous 1,000 | 0.951 | | | 0.916 | 1.83 | 1.24 |
+
+`flashvec bench` measured these with 0.3.0:
+
+| Data | k | Recall | MB per query | MB in 0.2.0 |
+| --- | --- | --- | --- | --- |
+| `sift` | 1,000 | 0.911 | 2.06 | 1.76 |
+| | 3,000 | 0.910 | 3.04 | 2.83 |
+
+Excluding the previous 1,000 results made a `sift` query read about 17 times the bytes.
+
+Without those two options, the gate of 0.3.0 reported these MB per query at k = 1,000 and 3,000: 2.2 and 5.4 for the generated
+data, 7.8 and 12.9 for `rec`, and 4.2 and 7.4 for `text`.

@@ -62,3 +62,33 @@ denied, its queries had a recall of 0.946 at k = 1,000 at once. So a denial only
 What remains is a denial that sends queries to rows whose codes are too coarse for them. On 13,000 rows with a
 2 s audit interval, recall fell to 0.23, and a rebuilt version that kept the target served 25 s after the denial.
 That path takes as long as a build, or several if the precision must rise in steps.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+| Step | What happens |
+| --- | --- |
+| Sample | For each index and model tag, a node keeps in RAM up to 6,000 distinct queries weighted by their requests, whose weight halves in 6 hours; 3,000 whose weight halves in 10 s; and up to 1,000 random answers (16 MiB) since the last audit |
+| Audit | Workers score up to 2,000 of those answers, with their k, exclusions and denylist, against an exact search of the version's stored vectors. The latest 4,000 give `flashvec_audited_recall` |
+| Detect | The controller tests the mean, the 1% rule, the quantile, and kinds of query down to 2% of the traffic: regions, outliers, single vectors, and the extremes of k, exclusions and lists read. A single vector, or a kind under 5%, may lack 0.01. Only a shortfall beyond sampling noise counts |
+| Recalibrate | 10 s later it fits a new model to both samples and the affected queries, and publishes a version that shares the lists. The rollback version stays |
+| Rebuild | If the codes are too coarse for those queries, or the recalibration is refused, it builds the stored vectors again, and also trains on the version's trained queries. The rollback version stays. `controller.rebuild_on_drift = false` turns this off |
+
+No step reads the input files. `flashvec recalibrate INDEX` and `flashvec rebuild INDEX --retrain` start the last two
+manually. Nothing starts automatically while a rollback holds publication, or with fewer than 300 distinct
+queries. Recalibrations start at least 30 s apart. That pause doubles, up to 6 hours, while queries of an already corrected region miss the target.
+An outage lengthens neither that pause nor the one between audits.
+
+Every build is calibrated under the denylist as of its start. When the denylist grows or shrinks by 1,000
+ids, the next audit starts early. Denied rows stay in the lists, so `allow` takes effect at once. An audit drops the
+answers from before the last 1,000 allowed ids.
+
+An audit reads the stored vectors twice. Audits of a version start at least 10 s apart, and use at most
+`controller.audit_worker_share` of the workers' time and `controller.audit_read_mb_per_s`. One that cannot run sets `flashvec_audit_failed`:
+without workers that accept tasks, or for lists built by 0.2.0 or earlier whose input files have changed.
+
+For 200 billion vectors of 128 dimensions, an audit reads 56 TB (8-bit) or 210 TB (float32). It takes about 110
+core-hours, extrapolated from 0.5 ns for each pair of a query and a row and an assumed 1 µs to read a row. On
+1,000 workers that read 1 GB/s each, that is 1 to 4 minutes. By default such a version is audited when it is published,
+and then every two days; one of 1 billion vectors every 17 minutes.

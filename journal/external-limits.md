@@ -123,3 +123,23 @@ one by emptying etcd and later restoring a snapshot from before that, and the le
 The catalog editor now also compares each index's `change_count` with its watched copy (c7467ed): 24 and 44 stale
 replies in the reproduction became 0. Checking the fence after each read would cost a round trip, and would miss a
 snapshot that holds the leader's key.
+
+## Limits of the listeners
+
+| Limit | Value | When exceeded |
+| --- | --- | --- |
+| Request size | 16 MiB; without a token, 523 bytes or 16 KiB for gRPC | `RESOURCE_EXHAUSTED` |
+| Requests of one `StreamDenylistUpdate`, which needs the admin token | 77 MiB in all; they count as incomplete until the call ends | `RESOURCE_EXHAUSTED` |
+| Nested messages and short strings in a request | 32,768 | `INVALID_ARGUMENT` |
+| Connections | Node: 36,864, and 12,288 more for the cluster token. Controller: 50,000 | An old connection that has presented no token is closed. If there is none, the new one is closed or gets `UNAVAILABLE`. The log has a warning |
+| HTTP/1.1 headers on a node | 32 KiB | Status 400, and the connection is closed |
+| A controller's metrics and status page | 256 connections, 32 KiB of headers, and 10 s each for the request and the response | The connection is closed; at the limit of connections, the oldest one that waits for its client |
+| Time for the handshake | 5 s | The connection is closed |
+| Unanswered calls on one connection | 16,384 | `RESOURCE_EXHAUSTED` |
+| Health and reflection calls | 32 on one connection; 1,024 in all, besides the first two of each connection | `RESOURCE_EXHAUSTED` |
+| Open reflection streams | About 30 with a token, and as many without | `RESOURCE_EXHAUSTED` |
+| Incomplete requests | 128 MiB for each role; a native request counts from 256 KiB | `RESOURCE_EXHAUSTED` |
+| Unread replies | 64 MiB for each connection, or 256 MiB on a controller; without a token, 256 KiB | The connection is closed |
+
+Each connection needs a file descriptor; a process raises its soft limit to the hard limit. Below 65,536
+descriptors, the limits on connections shrink.

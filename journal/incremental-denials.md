@@ -43,3 +43,24 @@ missing object, and that node refuses the index.
 | A placement pass loses its compare-and-swap to every denial, so a publication starves | The write is repeated on top of the denials | A lock for the whole pass |
 
 The last two follow from arithmetic and from reading; neither was observed.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+The denied ids of an index are those of one object in the store, and up to 1,024 recent ones in its record. Above 256, the
+leader merges them into a new object in the background. Nodes load an object before it takes effect.
+
+A command writes the object itself if it denies over 256 ids, or allows an id of the object, or if the index has a version
+from before 0.5.0. To an earlier release, a record with recent ids names a missing object, so it neither serves nor edits
+that denylist.
+
+Answers still have k results. A large change goes through the object store; if half of the nodes
+cannot load it, the command fails and changes nothing. Remove ids with `allow` once no loaded version contains them.
+After about 15,000 commands in quick succession, a cluster takes about 25 a second, so that etcd's history does not fill its
+quota. Put many ids in one command instead.
+
+If the store loses the denylist, the controller restores it from a node. If every copy is lost, the index refuses
+queries, because the denied ids are unknown. Restore the object that `deny` names, or pass the complete list with
+`flashvec deny INDEX --ids FILE --replace-lost-denylist`. Ids outside that list are then served again, and all versions stay.
+While a copy exists, the option has no effect.

@@ -42,3 +42,17 @@ combined: percentiles do not average, and each generator divides the CPU time of
 A generator that is not ready at `--start-time` fails instead of starting late, and `bench-merge` refuses runs
 that start or end more than 5% of their length apart. Either would otherwise report a rate that the cluster
 never served.
+
+## What `bench` scores
+
+Without `--groundtruth`, `bench` searches the stored vectors exactly for the first 1,000 queries
+(`--recall-queries`). A version of an earlier release needs its unchanged input instead. The ground truth omits denied
+ids, which are read from the store, and is obtained again after a run in which they change. Only answers of the version selected at the start are scored, and a run
+that only another version answers fails. `--timeline` and `--request-log` write CSV files by interval and by request.
+A `--groundtruth` file needs k neighbors that are not denied, or all that match `--filter`. Measure costs with the list cache off.
+
+With `--control`, the client, rate, routing and reply size are the same, but the nodes reply without searching.
+The misses of such a run are those of the network and the machines.
+
+On any index with writes, `bench` reads the write log from the store and keeps the written rows in memory, so recall includes the writes of other clients.
+Compactions may happen during the run, but a denial or a build from new files fails it. `bench-merge` omits the fields on writes.

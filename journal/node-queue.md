@@ -148,3 +148,23 @@ gains 12% at equal bytes. The preset at 10M was built but not served: its gate r
 No run alternated with 0.4.0, so the size of the regression is unknown. At 70% of that goodput the cores are 37% busy, and the misses are timeouts of
 queries with 512 lists or more, or of ones that no run answered. Beside a batch job they reach 0.36%. Nothing was tried against them. The next step is to
 trace such a query: its rounds and its calls to other shards.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+| Priority | Order | Refused |
+| --- | --- | --- |
+| Interactive | Before every batch query, of any index | Before its reads, if they could not finish in time. At once, if it would wait for 80% of its timeout; under sustained overload, for 10% or two mean service times |
+| Batch | Uses most of the capacity that is left | If it would wait for half of its timeout, or behind 1,024 others for each serving thread |
+
+During an overload, a node serves the other indexes before the busiest ones, and refuses the queries of those.
+
+| Mechanism | Rule | Code |
+| --- | --- | --- |
+| Dispatcher | Sends a call to the healthiest and least loaded replica, and to another if that one fails, refuses or has used 55% of the timeout. This adds at most 10% to the load. While many calls time out without a stall of the caller, a congestion window limits new ones | `dispatch/dispatcher.cc` |
+| Failure detector | A node that owes an answer and ignores a ping is avoided until it sends a byte | `dispatch/endpoint.cc` |
+| Node queue | Free threads take queries in the order of priority and deadline. A query is refused on arrival if it would wait for 80% of its timeout. Sustained waits and refusals lower that share to 10%, or two service times. During an overload, indexes with less than 3/4 of the busiest one's work go first. Every reply carries the load | `dispatch/node_queue.cc` |
+| Admission queue | Orders a thread's queries and its scans for other nodes in the same way, and limits their bytes in flight to 16 ms of work. Once a query has chosen its lists, it is refused if their reads cannot finish | `dispatch/admission_queue.cc` |
+| Stalled drives | After a read has taken 5 ms, callers avoid the node, and its scans also go to another replica, for 4 to 512 ms | `serve/shard/stall_detector.cc` |
+| Damaged list | Fetched from another replica for this query, and rewritten from the store | `serve/shard/shard_searcher.cc` |

@@ -63,3 +63,19 @@ The busiest drive's reads in one query, as a multiple of the mean:
 Round robin beats a hash only slightly, because a query takes scattered lists from many groups. Its real
 advantage is that a location is computed from 12 offsets per partition, with nothing stored per list.
 These figures are for one list per stripe unit; [drive-reads.md](drive-reads.md) covers longer units.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Requests go to the least loaded replica, so a failed node's load passes to the other replicas of its
+shards, and from those to the other homes of their queries. The controller also averages each shard's load over
+`controller.load_averaging_time_s`. It moves replicas off busy nodes, and adds replicas to a shard whose
+replicas each carry more than a node's fair share, or 1.5 times that if each node holds one shard.
+
+A draining node serves each shard until the replacement is ready. `drain` fails if no other node can take or load a shard for 30 s, or if down nodes would leave it fewer than `controller.replicas`, until they are started or removed. The node stays `draining` until that changes or `drain --cancel`. Until it is `drained`, it gets a replica of a new version only if too few other nodes are available
+
+`controller.node_replacement_delay_s` does not run while every node is down. A change of `controller.replicas` takes effect for the served
+versions when the controllers restart.
+
+One node downloads each replica of a lost one. A large index has one replica on each node by default, so its repair is not shared.

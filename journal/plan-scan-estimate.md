@@ -107,3 +107,47 @@ On `tower` 1M, two standard errors left 7.5% and 14.5% in the first two rows, an
 - The tests of depth and density remain. The estimate for the codes overstates the misses of a small k up to four times, so it cannot replace them.
 
 **Tests.** `QueryPlanTest`, `MissEstimateTest`, `DisplacementTest`, `tests/test_below_target.py`, `tests/test_batch_counts.py`, and the recall tests of the earlier entries.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Calibration does not cover a query outside the sample, some filters, or
+an answer that removed rows have pushed 25% deeper than any that it measured. Evenly scattered removals do not count toward that depth.
+
+| A neighbor is missed because | The estimate comes from | The next batch has |
+| --- | --- | --- |
+| Its lists were not read | The share of the results that only the second half of the lists has | 2 to 8 times the lists |
+| Its code was misranked | The errors of the distances, times their density at the k-th | The precise lists |
+
+The answer is final once the sum of both is within the promise. A second batch is planned for a quarter of the allowed misses, and a third
+follows only a shortfall of three standard errors. The counter `repeated_scans` shows the further batches.
+
+Nodes count both outcomes as `imprecise_answers`. The audit also scores the refused answers, so it can start a rebuild with more bits.
+It tests the queries near denied ids however few they are.
+
+The estimate is that of one query, so a kind of query whose mean recall is about the target is refused in part.
+
+### Queries outside the sample
+
+A version stores bounds on a query's distance from the sample, on the score of its best list, and on the profile of its best 64 lists.
+Versions calibrated by 0.3.0 or earlier have none.
+
+| A query beyond | Share of queries like the sample | Reads |
+| --- | --- | --- |
+| An inner bound | About 1% | Four times the predicted lists, within the limit of its k. If the prediction reaches that limit, as below |
+| An outer bound, which is beyond the whole sample | About 2 in as many queries as the fit has | Up to four times the predicted lists, and it checks itself |
+| The bound around the mean of the sample or of a large cluster, as for a new user | Up to about 0.2% | The same |
+
+All of them get those lists in the first batch, which nearly always suffices for a query like the sample. Others double their lists until the
+estimate passes. They may need a longer timeout until the next build or `recalibrate` includes such queries.
+
+The codes are precise enough for queries near any tenth of the rows and, under `ip` and `cosine`, for the negated sample.
+Queries far from all rows may be refused if the version has no precise lists, and harder queries within the outer bounds may need more lists. The audit corrects both.
+
+### Costs that remain
+
+- A third batch follows for up to 3% of the queries with a distant range at k = 10, up to 17% of those with several vectors or a cap, and most
+  behind over 8 to 32 times k excluded ids.
+
+`lists_scanned` can fall by up to 40% as k grows, for about 1 query in 50 on several shards or unlike the log.

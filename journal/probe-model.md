@@ -195,3 +195,83 @@ rows add `--k 1000,3000 --quantile 0.9`.
 | | | 3,000 | 361 | 556 | 550 |
 
 At k <= 100 the model gains little, and at k = 1 its margin can make it read more than the baselines.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+### Sample queries
+
+| Source | Used when | Note |
+| --- | --- | --- |
+| `--queries FILE` | It has at least 300 distinct queries | Calibration uses up to 6,000, or 12,000 from 10 million vectors, and the shard design more. Fewer mean a wider margin and more reads; under 600 cannot establish the 1% rule with 95% confidence |
+| The nodes' live sample | There is no file, and the model tag has answered at least 300 distinct queries | Only those in the embedding space of the served version, so none after `drop` or `unpublish` |
+| The served version's sample | The nodes have fewer, as after a restart | A version stores the real queries of its calibration. One of 0.3.0 or earlier lacks them, so `recalibrate`, `reshard` and `rebuild` then need `--queries` |
+| Base vectors | Otherwise, under `l2` and `cosine`. An `ip` build is refused; pass its input as `--queries` if the queries are items. `recalibrate` and `reshard` refuse a sample of 1 to 299 instead | `build` and `status` say "base vectors only". Queries from another distribution may miss the target until the first recalibration |
+
+Lists give a higher recall to the queries that they were trained on, and to near
+duplicates of those, such as a user's next vector. Calibration therefore holds out whole *groups*. A query's group ends at the
+largest distance, up to 0.7 of that between typical queries, beyond which the log has a gap.
+
+- No query of a calibration query's group trains the lists. For a group with up to 1% of the distinct queries, none designs the shards
+  unless the log has few others.
+- A *wide group* has its gap only around its mean, as with users whose vectors change by 70% to 100%. If 60% of the queries are in
+  such groups, none of the log trains the lists.
+- If over a quarter of the sample repeats such groups, each counts as one query with the weight of all.
+- A version stores its trained queries with 8 bits per dimension. `recalibrate` and `reshard` omit them and such groups around them, and are
+  refused if too few others remain; `rebuild` then works. The file of the build itself has enough others.
+- A query with four times the mean weight appears in every round, about in proportion to its requests. From 2% of the requests it is a kind
+  of its own.
+
+### Calibration
+
+The build computes the exact neighbors of the sample and searches it with the serving code, in up to five
+rounds:
+
+| Round | Queries | Result |
+| --- | --- | --- |
+| Pilot | 1/15 | A regression from group scores to a query's difficulty, how many groups to score, whether to rank the later lists of each group lower, and a first list count |
+| Fit | The rest | For each of up to 15 values of k, a regression from a query's centroid scores and position to the lists with which its expected recall is the target, and the margin that keeps the promise |
+| Exclusions | Up to 600 of the above, or 1,500 for a k below 100 | For those values of k and several exclusion counts, the larger k whose lists keep the promise, and the counts of a precise tier |
+| Filters | With attributes, 200 to 1,000 of the above | For each attribute, a regression to the matching entries that a filtered query reads |
+| Gate | 1/6 | Recall, reads and MB by k with 95% intervals, and routing bytes, also between the fitted values and under the denylist. `build` and `versions` print it. It also tests the smallest k with the most exclusions, the limits of the codes beside a precise tier, and new filters |
+
+The gate, the audit and `bench` share one scorer, with distances in double precision. It checks each of up
+to 16,384 ties at the k-th distance, and estimates more from a uniform sample of them.
+
+The fit's margin lets a check on 2,000 new queries pass 99 times in 100: about 0.003 of recall at
+k = 1,000. At k = 1, the margins for the kinds of query add about 0.05. The hardest 8%, 4%, 2% and 1% of the queries have
+margins of their own, which cover a rare hard region. Where a query's distances tie, as with multi-hot vectors, the fit measures it at
+the end of the group of ties, where it needs the most lists.
+
+Every mean, 1% tail and quantile that the gate measures for a published version is within its limit, also with exclusions. If it measures a shortfall
+within sampling noise, or one of a frequent query, it raises the counts at that k and runs again, up to six times and by 5% at first. It refuses a
+larger shortfall, which at most 1 healthy build in 1,000 has. If that is only between two fitted values of k, the
+interval takes the larger value's counts instead. If no list count reaches the target, the build
+repeats with fewer skipped groups, and then with more bits. Where neither is left, the fit accepts a kind of query
+whose shortfall is within sampling noise if more lists would not raise its recall.
+
+A query reads at least 8 lists, and no fewer than the 5th percentile of the sample. Each k has an upper limit. A query whose best list is farther than that of 99.5%
+of the sample reads the lists of up to three times its k, as far as that limit then stays under about 640 lists.
+
+### Routing budget
+
+A query scores between half and four times the calibrated number of groups, according to its predicted
+difficulty. Calibration keeps the centroids scanned, at all levels, within a mean of 1 MB per query,
+and proportionally more above k = 3,000. The hardest queries scan about 2.7 times the mean. The promise
+comes first: if the limit would cost more than a sixteenth of the allowed miss rate, as it can with
+many dimensions, calibration ignores it. The `ROUTING` column of `build` and `versions` shows the mean,
+and `--json` also the maximum.
+
+### A k below the range
+
+Load and faults never lower a query's list count, and the model's counts never fall as k grows. A k above
+the range is refused. A k below it reads the lists of the range's smallest k: routing misses less there, but
+the codes misrank more. The gate therefore also measures k = 1, 3, 10, 30 and so on. If the 95% interval of one
+is below the target, as with items in groups of close variants, the version refuses every k below the next,
+with `INVALID_ARGUMENT`. It likewise measures and limits the number of ids that such a k may exclude.
+An automatic correction keeps the served version's limits, and adds bits if audited requests miss the target at such a k.
+If it cannot, as with `rebuild_on_drift = false` or `--bits-per-dimension`, it takes the limits that its gate measures, provided that
+the mean of all audited requests below the range misses the target. Its gate then also measures those values of k on the queries nearest to such requests.
+Include the k of every caller in `--k-range`. Versions calibrated by 0.3.0 or earlier
+answer every smaller k, with no promise.

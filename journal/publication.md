@@ -154,3 +154,42 @@ before the publication, then the publication. Steal is that of the worst node's 
 
 The tail follows the steal. After the fourth row's load had ended, p99.9 rose further, to the 18.6 ms of the
 fifth row's first period, so the hosts and not the loader explain at least part of that +27%.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Each tag keeps the `controller.stored_versions` newest of its stored builds. Replaced recalibrations and
+rebuilds expire before any build, and refused ones are counted separately. A tag's last build without
+`--no-publish` stays until it or a later build is published. The version that an unpublished tag
+last served does not count, and stays until the tag is served again or deleted.
+
+A finished build is published automatically, unless it has `--no-publish`. Each node reads back and
+verifies every list that it writes. The pointer then moves in one step, when every shard has a replica
+and every live node has finished. A dead node delays that until its lease expires. A stuck one delays it
+by `controller.publication_straggler_timeout_s` or by the loading time so far, whichever is longer. If a
+minority of stuck nodes holds all replicas of a shard, another node then loads it.
+The replicas of a node whose drives are full move to other nodes.
+
+Only one node or a minority counts as stuck. While more are unfinished and the served version is ready on more nodes than the new one,
+the pointer stays. The publication is refused if they cannot load the version, or after 40 times that delay, by default 20 minutes or more.
+
+While queries run, loading occupies 5% of each drive's time, including the read-back, in transfers of about
+0.5 ms. The node measures its drives for this. The repair of a served shard occupies 50%, and so does loading one that has no ready replica.
+Loading also uses only the CPU time that queries leave idle, so a saturated node loads very slowly.
+
+A second rollback is refused, and so is one from a complete version to one with an unavailable shard. Builds that finish while
+publication is paused stay `stored`. A publication that was refused after it had started stays refused under its request id.
+
+A recalibrated version shares the lists of the version that it replaces. It needs no drive space and
+leaves the standby version in place. `reshard` and an automatic rebuild after drift leave it in place
+too, but need the space of a version.
+
+An index's record in etcd is limited to 1 MiB, which holds about 2,000 shards or 100 model tags of 40
+shards each. Beyond that, `build` and the publication of a `stored` version fail with `RESOURCE_EXHAUSTED`.
+
+Queries of a canary obey the denylist, and are neither audited nor sampled for calibration.
+A tag has one canary, which takes the drive space of a version until it is published, `flashvec unload`
+removes it, or another version is loaded or built and published. It answers until that version has loaded,
+unless the version fits only in its space; if the version is then refused or stopped, the canary is loaded again.
+Recalibrations and rebuilds leave it in place.

@@ -87,3 +87,13 @@ than the roughly 20,000 results that the scans of one request now annotate.
 - Groups that are large regions take a third batch in 3% to 18% of the requests.
 
 **Tests.** `tests/test_requests.py`, `RequestRecallTest`.
+
+## Costs and limits
+
+- Several vectors usually take two batches of reads. The first shows which vectors have the nearest rows, and the second reads
+  further lists only for those. benchmarks.md has the bytes and the latency.
+- Behind removed rows, a small k of several vectors often reads the precise lists for each of them.
+- A cap reads the lists of the k that its answer reaches. If the codes cannot order the rows within a group, as with near duplicates,
+  it reads more lists or the precise lists. Without those, it is refused.
+- Include `k` divided by the number of vectors in `--k-range`. A smaller value has the limits of a `k` below the range.
+- A request is refused if its cap leaves fewer than `k` of a vector's nearest 250,000 rows.

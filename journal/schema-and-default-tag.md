@@ -43,3 +43,33 @@ therefore builds the default tag.
 A node of format 4 still applies its own rule, so `set-default`, and `unpublish` of the default tag beside another,
 wait until all nodes are upgraded. Records are migrated where they are parsed, on nodes as well, because a new node
 may run under an old controller.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+A later build inherits `--metric`, `--k-range`, `--max-excluded-ids`, `--recall-target`, `--recall-quantile`, `--encoding`,
+`--id-column`, `--embedding-column`, `--attribute-columns` and `--selective-attribute`, in Python and gRPC too. Pass
+`""` to clear one of the last two. An id or embedding column is inherited only if the input has it.
+Files, the options that describe one export, and the sizes of lists and shards
+are not inherited.
+
+A version's *schema* is what its callers depend on. A change that would give them other neighbors or errors needs
+`--allow-schema-change`:
+
+| Property | Refused change | When `build` refuses it |
+| --- | --- | --- |
+| Metric | Any | At once |
+| Range of k | A narrower one | At once |
+| Excluded ids, recall target and quantile | A lower value | At once |
+| Attributes | A missing one | At once |
+| Attribute types | Any | After one pass over the input |
+| Ids | Between signed and unsigned, or from your own ids to row indices | After one pass over the input |
+| Dimension | Any. In `build` and `publish` it is a change of space, and needs `--allow-space-change` instead | After one pass over the input |
+
+Signed ids stay signed when an export happens to have no negative one. The comparison is repeated when the build
+ends, and by `publish` and `set-default`. `build --no-publish` and `load` accept any schema, so a canary can try a new
+one. A rollback restores the previous schema, and is not checked.
+
+The first version of a tag needs `--allow-shrink` if it has over 5% fewer vectors than the newest served one. `set-default` does not compare
+embedding spaces.

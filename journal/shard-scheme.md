@@ -87,3 +87,43 @@ do, and have a lower goodput. Repair and placement would also have to work on gr
 The nodes of each zone are spaced evenly on the ring, and a shard takes consecutive nodes. Two zones for each
 shard are a rule and a third is a preference: with zones of 10, 1 and 1 nodes, the stricter rule would put the
 whole index on each single node. Moves for load never lower the number of a shard's zones.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+The same space also pays for the copies of a vector inside the lists. The build lowers `--copies` from 8, at most
+to 4, until each node has room for all hot lists. It does not if `--copies`, `--shards` or `--shard-overlap` is given.
+Precise lists may also lower it to 4, and then take space from the overlap, so that fewer queries stay on one node.
+A precise tier that does not fit beside 4 copies, as at 128 dimensions, gets only `controller.replicas` replicas, and then fewer copies.
+If none fit the 1,150 bytes, or the index has attributes, they may exceed that limit while the version takes at most half of its drive quota. `build` then prints a warning. `--no-precise-lists` omits them.
+
+| Copies | Shards | Replicas of each |
+| --- | --- | --- |
+| At least one for each node | One | Every node |
+| About three or more | One for every three nodes; the remaining space becomes overlap | Three, or four where nodes are left over |
+| Fewer | One for each node | `controller.replicas`, on a ring |
+
+| Option of `build` and `reshard` | Default | Effect |
+| --- | --- | --- |
+| `--shard-overlap` | From the limits | The number of copies, divided by `controller.replicas`. Drive space, centroid memory and loading time grow with it. 1 turns overlap off |
+| `--shards` | From the table | This many shards, with `controller.replicas` each |
+| `--skipped-share` | Half of 1 minus the recall target, at most 0.05 | How much of a typical query's best groups its homes may lack; twice as much for an easy query and down to a quarter for a hard one. More keeps more queries on one node, and calibration makes up for it with more lists for every query |
+
+The recall gate measures the version with its shards. If the promise cannot be kept, the build skips
+fewer groups and calibrates again. It does not lower an explicit `--skipped-share`.
+
+The build learns from `--queries` which groups of lists are needed together, and how to give every node
+the same load. It uses up to 262,144 queries, fewer above 64 dimensions. Without `--queries` it uses the
+nodes' smaller sample of live queries. Indexed vectors stand in for the queries that it lacks.
+
+| Index, at 1,150 bytes per vector | Nodes | Queries on one node | Shards per query |
+| --- | --- | --- | --- |
+| `tower --norm-sigma 0.25`, 10M | 40 | 99.9% | 1.0 |
+| `text`, 2M | 20 | 47% | 2.1 |
+| `rec`, 2M | 20 | 38% | 2.8 |
+| `tower`, 1M | 20 | 12% | 3.2 |
+
+The first row is from a cluster, and the others from `shard_design_benchmark`, which routes unseen queries over a stored version
+without reading a list. Where norms vary, few lists are hot and every node has them. Precise lists take 44% of a copy of `rec`,
+so `--no-precise-lists` keeps more of its queries on one node.

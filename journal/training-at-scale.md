@@ -140,3 +140,38 @@ The queries that the lists were trained on need about 28% fewer than unseen ones
 - Starting from the served version.
 - A cosine two-tower model was not built.
 - The result ramps ignore `--k-range`. An index for k up to 100 is trained for thousands of results, so a row at the edge of the data can lack copies.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+The *training queries* are the distinct rows of `--queries`, or of the nodes' live sample, that
+are not near a calibration query, up to one for 12 vectors. A `rebuild` without `--queries`
+adds those of the version that it rebuilds. One vector in 24 stands in for what they lack. A log with fewer queries than that
+is extended with *synthetic* ones, drawn around the logged ones, so even a short log decides which vectors are hot. A log of
+wide groups supplies none. The query files must not change until `assign` has ended.
+
+A vector's *demand* is the weight of the training queries that have it among their best 4,600 results.
+Better results count more. A query's *need* is the number of lists that it had to read
+for about 90% of its results in the last trial. A vector's copies go to lists that its queries reach within their need, and
+each list's routing vector moves toward the queries that gain from it. More queries come to read a list whose entries
+gain more for each read than those of its neighbors. The last trial fits the centroids of groups and partitions to their best lists.
+Above 20 million vectors, an index whose queries need few of its vectors gets fewer training queries.
+
+| Vector | Entries | A query reads its lists |
+| --- | --- | --- |
+| Hot | A primary, and a copy in each list where the results gained exceed the list's price: from none to hundreds | If it is near them; under `ip`, in direction |
+| Cold: under 0.4 of the mean demand, in a partition that is mostly cold | One, in a list that is about 85% full | If they score better than the remaining hot lists |
+
+The cold vectors of a partition have at most 4% of its demand, or of that of as many average vectors if this is more.
+`--copies` is the room for each hot vector. Under `l2` and `cosine` nearly all vectors are hot. Under `ip`
+with varying norms most of a large input is cold, so its lists are much smaller. Traffic that needs cold
+vectors reads more lists for the same recall, until a build trains on it.
+
+`list_training_benchmark` trains the lists of a dataset in memory, and prints how many of them
+unseen queries need with exact distances. This example has lists of 215 entries, 76,000 logged queries and 16 threads:
+
+```
+./run build list_training_benchmark
+out/release/bin/list_training_benchmark /data/rec ip 215 76000 16
+```

@@ -87,3 +87,60 @@ upserts/s were accepted at 46,000/s, without a refused query.
 - The tests of the leader, the client and the follower passed three times under TSan. The node's front end was not in them.
 - The limit of 64 MiB first depended on the caller's role alone. Without tokens that raised it for every method, which
   `test_long_id_lists.py` noticed. Over gRPC it now also depends on the method.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+Segments and markers also store the hashes of recent request ids. A new leader recovers all of them from at most
+19 objects (`writelog/request_history.h`).
+
+### Freshness
+
+A node answers only if it has applied the log's head as of a time in the last 9 s, on `CLOCK_BOOTTIME`. It has two
+sources for that head.
+
+| Source | Why no later write can have been acknowledged |
+| --- | --- |
+| The leader's response to a poll | The response states when etcd last confirmed the leader, so no successor existed then. A leader acknowledges writes for only 4 s after such a confirmation, and this one has read the log 5.5 s or more into its term, so it knows those of its predecessors |
+| The store, if the leader has given no such time for 3 s | The first key of a listing is the newest segment, also if earlier ones are missing |
+
+One poll covers all indexes, and returns only what has changed, or nothing after half a second. An idle index causes no
+traffic while there is a leader. Each poll also reports the indexes for which the node has no memory left, or over 0.2 s
+of records to apply. The leader refuses writes to the former, and delays those to the latter.
+
+### Simulation
+
+`writelog/testing/log_simulation.cc` runs three leaders, two trimmers and two readers on one log, with the real code and
+a seeded schedule. It injects pauses around every request, outages, lost responses, repeated and delayed requests, and
+repeated calls. It checks that every acknowledged call is in the log once, and that readers receive exactly the log. It
+must also find each of eight planted bugs. For a longer search:
+
+```sh
+FLASHVEC_SIMULATION_SEEDS=10000 out/release/bin/writelog_test --gtest_filter='LogSimulation*'
+```
+
+`tests/test_write_log.py` checks the answers of a real cluster against the acknowledged writes while processes and the
+store fail.
+
+The leader refuses the writes of an index that uses eight times what is free of a node's `node.write_memory_mb`. A version ignores written vectors of
+another dimension, and takes an attribute value of another type for null.
+
+## Latency on a busy machine
+
+`python -m benchmarks.write_latency upsert`, or `update --rate 50000`, on three nodes with 128 dimensions and 100 rows a
+call, for 30 s. The cluster, MinIO and the client shared three cores of a 32-core AMD EPYC VM that was overloaded by other
+work, so these are upper bounds. A range covers three runs.
+
+| Store | Rows/s | Load average of the VM | Median acknowledgement | 99.9% visible on every node |
+| --- | --- | --- | --- | --- |
+| MinIO | 10,000 upserts | 84 to 111 | 49 to 58 ms | 226 to 491 ms |
+| MinIO | 50,000 updates | 58 to 117 | 33 to 48 ms | 134 to 239 ms |
+| MinIO | 10,000 upserts | 129 to 161 | 117 to 194 ms | 904 to 1,044 ms |
+| MinIO | 50,000 updates | 139 to 171 | 88 to 169 ms | 444 to 893 ms |
+| A directory | 10,000 upserts | 83 | 35 ms | 191 ms |
+| MinIO with 30 ms added to each request | 10,000 upserts | 62 | 193 ms | 1,106 ms |
+| The same | 10,000 upserts | 145 | 300 ms | 1,536 ms |
+
+A commit is two requests in sequence, and a call waits for half of the previous commit on average. With a distant store, an
+acknowledgement therefore takes at least three of its round trips.

@@ -91,3 +91,46 @@ its effect on the tail latency was not measured.
 
 Hidden ids were first looked up one at a time, in each of the two merges. With 20% of the rows replaced, that took 13% of a query's
 CPU time even after prefetching. One batched lookup into a small set takes 6.5%.
+
+## The rules in detail
+
+These are the rules of release 0.5.0.
+
+| Part of a delta | Held by | A query |
+| --- | --- | --- |
+| The upserted and deleted ids | Every node | Drops them from the results of the lists. Its first batch allows for their share of the rows |
+| Updated attribute values, by id | Every node | Uses them in place of an entry's own values when it scans a list (`index/scan/entry_filter.cc`). A selective filter looks up the rows that match only by an update (`serve/coordinator/updated_rows.cc`) |
+| Written rows, in cells of up to 128 neighbors | The replicas of one shard, chosen by the id. The first 16,384 are on every node | Searches them after its lists, up to the distance of its k-th result (`serve/coordinator/written_rows.cc`) |
+
+Cells split as they fill, so they follow rows that are unlike those of the build. No calibration covers them: a search scans
+the best cells until few of its results come from the later half (`index/delta/row_search.cc`). The cells at a revision are
+the same on every node. A call to another shard names the query's revision. A replica that is behind waits for it for up to half
+of the remaining time, and one that is ahead keeps the earlier cells for 5 s. To avoid such waits, a query with a short
+timeout gets the revision of up to 200 ms ago, unless its `min_revision` is higher.
+
+| Write | RAM | On | Node CPU |
+| --- | --- | --- | --- |
+| An upserted row | About 5 bytes for each dimension, and 180 more with three attributes | The replicas of one shard. Other nodes keep 25 bytes | 6 to 13 µs |
+| An updated value | 60 bytes for an integer | Every node | 1 to 2 µs |
+| A deleted id | 25 bytes | Every node | About 1 µs |
+
+`python -m benchmarks.check_writes DATASET --directory DIR` measured these on one node of an AMD EPYC machine, with drives in RAM,
+800,000 rows of `tower`, 64 dimensions, 400 queries, k = 2,000 and a target of 0.9:
+
+| Share of the rows written | 0 | 1% | 5% | 20% |
+| --- | --- | --- | --- | --- |
+| Deletes: recall | 0.912 | 0.912 | 0.912 | 0.912 |
+| Deletes: lists read | 218 | 220 | 225 | 251 |
+| Price updates, with a filter for 50% of the prices: recall among the updated rows | | 0.922 | 0.917 | 0.915 |
+| The same: lists read | 379 | 377 | 377 | 377 |
+
+benchmarks.md has the figures for upserts.
+Searching the written rows adds about 20 µs of CPU time to a query for 8,000 of them, 100 µs for 160,000, and 250 µs for
+a million, or several times that with a selective filter. Three cases cost more:
+
+- **A filter on an updated attribute.** The scan looks up the id of every entry, which doubles or triples its CPU time once a fifth
+  of the rows are updated. A selective filter keeps its value lists, and reads each newly matching row once.
+- **Several shards.** Once a version has over 16,384 upserts, each query makes one call to every shard that its node lacks, and
+  fails if one of them has no replica.
+- **A search right after a large call.** It waits until the node has applied the call, about 70 ms for 10,000 upserts. With a
+  timeout under four times that, it may get `UNAVAILABLE`. Give interactive searches a client that does not write.

@@ -11,7 +11,7 @@ from harness.command import ENVIRONMENT
 
 PAGES = sorted(
     page
-    for pattern in ("*.md", "benchmarks/*.md", "docs/**/*.md", "journal/**/*.md")
+    for pattern in ("*.md", "benchmarks/**/*.md", "docs/**/*.md", "journal/**/*.md", "tests/*.md")
     for page in REPOSITORY.glob(pattern)
 )
 
@@ -85,6 +85,21 @@ def test_every_command_is_in_the_manual():
 def test_relative_links_resolve(page):
     targets = re.findall(r"\]\((?!https?:)([^)#\s]+)[)#]", page.read_text())
     assert [target for target in targets if not (page.parent / target).exists()] == []
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_linked_sections_exist():
+    broken_links = [
+        f"{page.relative_to(REPOSITORY)}: {target}#{anchor}"
+        for page in PAGES
+        for target, anchor in re.findall(r"\]\((?!https?:)([^)#\s]*)#([^)]+)\)", page.read_text())
+        if anchor not in list_anchors(page.parent / target if target else page)
+    ]
+    assert broken_links == []
 
 
 def test_pages_that_the_source_names_exist():

@@ -7,7 +7,7 @@
 **Cause.** Such files were not opened, since metrics, labels and source code have the same extensions.
 
 **Fix.** `HasUnselectedRows` scans them for vectors of the input's dimension, and searches the input for a sample of those. The source
-of a conversion and an extracted archive are therefore still skipped; [input.md](../../docs/reference/input.md#tables-and-tar-files-beside-the-input) has the rules.
+of a conversion and an extracted archive are therefore still skipped; [declared-input.md](../declared-input.md) has the rules that replaced this.
 No dependency reads tar, so its decompressed bytes are searched as one stream, for text and for the signatures of `.npy` and Parquet.
 
 With two real datasets of dimension 64, 24 of 26 layouts from pandas and NumPy were refused if they had other rows, and 25 were skipped if

@@ -1,5 +1,5 @@
 // Computes the recall of answers that clients got, against an exact search of the rows that were
-// live at each answer's revision, on the workers; see docs/recall.md.
+// live at each answer's revision, on the workers; see docs/internals/calibration.md.
 //
 // The top k of every task would be tasks x answers x k entries. So a first stage finds the exact
 // distances of each answer's last ids. No correct result is farther than the farthest of them, and

@@ -1,5 +1,5 @@
 // Audits the answers of one served version, a batch at a time and within a share of the workers'
-// time; see docs/recall.md.
+// time; see docs/internals/calibration.md.
 #pragma once
 
 #include <chrono>

@@ -1,5 +1,5 @@
 // Samples the traffic of each index and model tag: queries for builds to calibrate on, and answers
-// for the controller to audit. See docs/recall.md.
+// for the controller to audit. See docs/internals/calibration.md.
 #pragma once
 
 #include <cstdint>
