@@ -30,7 +30,7 @@ class NodeDiscoveryTest : public ::testing::Test {
   // `nodes_`.
   const std::string& StartNode(uint64_t cluster_id = kClusterId,
                                const SecurityOptions& security = {},
-                               RpcServerOptions options = {}) {
+                               const RpcServerOptions& options = {}) {
     const uint64_t key = nodes_.size();
     const auto search = [key](const v1::SearchRequest&, ServerCall call) {
       v1::SearchResponse response = CreateFakeAnswer(/*k=*/1);
@@ -60,7 +60,7 @@ class NodeDiscoveryTest : public ::testing::Test {
         std::vector<RpcMethod>{{pb::NODE_METHOD_GET_NODE_KEY, Role::kQuery, get_key},
                                {pb::NODE_METHOD_LIST_NODES, Role::kQuery, list_nodes},
                                {pb::NODE_METHOD_DELETE, Role::kQuery, delete_rows}},
-        std::move(options)));
+        options));
     return nodes_.back()->address();
   }
 

@@ -25,12 +25,13 @@ namespace {
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 
-const RpcChannelOptions kChannelOptions = {
-    .role = Role::kQuery,
-    .limits = {.max_message_bytes = kMaxWriteRequestBytes,
-               .max_pending_output_bytes = 2 * kMaxWriteRequestBytes},
-    // A node sends nothing while it receives a request, which takes seconds on a slow link.
-    .keepalive_interval = std::chrono::seconds(5)};
+RpcChannelOptions CreateChannelOptions() {
+  return {.role = Role::kQuery,
+          .limits = {.max_message_bytes = kMaxWriteRequestBytes,
+                     .max_pending_output_bytes = 2 * kMaxWriteRequestBytes},
+          // A node sends nothing while it receives a request, which takes seconds on a slow link.
+          .keepalive_interval = std::chrono::seconds(5)};
+}
 
 MethodNumber GetMethod(WriteOperation operation) {
   if (operation == WriteOperation::kUpsert) return pb::NODE_METHOD_UPSERT;
@@ -100,10 +101,10 @@ std::vector<NodeIndex> WriteSender::ConnectToNodes() {
     nodes_.insert(unused_nodes.extract(address));
     const auto [entry, is_new] = nodes_.try_emplace(address, next_node_);
     if (is_new) {
-      const RpcChannelOptions options =
-          nodes.size() < listed_address_count_
-              ? kChannelOptions
-              : RequireCluster(kChannelOptions, [this] { return routes_.GetClusterId(); });
+      RpcChannelOptions options = CreateChannelOptions();
+      if (nodes.size() >= listed_address_count_) {
+        options = RequireCluster(std::move(options), [this] { return routes_.GetClusterId(); });
+      }
       dispatcher_.SetChannel(next_node_++,
                              RpcChannel::Create(context_, address, security_, options).value());
     }

@@ -21,8 +21,9 @@ std::vector<int> FindVectorSearches(const pb::AnswerSample& searches, uint32_t p
   std::vector<int> indices;
   for (int index = 0; index < searches.answers_size(); ++index) {
     const pb::SampledAnswer& search = searches.answers(index);
-    if (search.has_parent_index() && search.parent_index() == parent_index)
+    if (search.has_parent_index() && search.parent_index() == parent_index) {
       indices.push_back(index);
+    }
   }
   return indices;
 }

@@ -10,7 +10,7 @@
 namespace flashvec {
 
 FakeNode::FakeNode(Handler handler, const SecurityOptions& security,
-                   std::vector<RpcMethod> other_methods, RpcServerOptions options) {
+                   std::vector<RpcMethod> other_methods, const RpcServerOptions& options) {
   const auto search = [this, handler = std::move(handler)](size_t, std::string_view bytes,
                                                            ServerCall call) {
     v1::SearchRequest request;
@@ -20,9 +20,9 @@ FakeNode::FakeNode(Handler handler, const SecurityOptions& security,
   };
   RpcService service{.methods = std::move(other_methods)};
   service.methods.push_back({pb::NODE_METHOD_SEARCH, Role::kQuery, search});
-  server_ = RpcServer::Start(std::move(options), Security::Load(security).value(),
-                             std::move(service), {&context_})
-                .value();
+  server_ =
+      RpcServer::Start(options, Security::Load(security).value(), std::move(service), {&context_})
+          .value();
   thread_ = std::thread([this] { context_.run(); });
 }
 

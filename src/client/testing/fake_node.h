@@ -20,7 +20,8 @@ class FakeNode {
   using Handler = std::function<void(const v1::SearchRequest& request, ServerCall call)>;
 
   explicit FakeNode(Handler handler, const SecurityOptions& security = {},
-                    std::vector<RpcMethod> other_methods = {}, RpcServerOptions options = {});
+                    std::vector<RpcMethod> other_methods = {},
+                    const RpcServerOptions& options = {});
   ~FakeNode();
 
   const std::string& address() const { return server_->address(); }
