@@ -131,6 +131,17 @@ and about 160 lists for each query. A version stores a sample of its written ids
 The gate acts only if they are missed significantly more often than other rows; otherwise a few written neighbors would raise
 every count by chance.
 
+The gate scores filtered queries among all rows, but not among the written ones alone. That needs no further check: a filter's budget follows the unfiltered count.
+After 600 upserts into 30,000 `tower` rows and a compaction without training, 1,500 queries had these recalls at k = 100, among all rows / the written ones:
+
+| Upserted rows | No filter | 30% of all rows | Mostly the upserted rows |
+| --- | --- | --- | --- |
+| One tight topic | 0.920 / 0.783 | 0.954 / 0.865 | 0.992 / 0.991 |
+| Randomly rotated | 0.920 / 0.886 | 0.953 / 0.915 | 0.987 / 0.987 |
+
+Under each of six filters, both recalls were higher than without one. Without a filter the written rows were 0.4% and 1% of the neighbors. The gate did not
+detect their shortfall, which is left to the audit.
+
 ## With jointly trained lists
 
 Twelve compactions each replaced 10% of 400,000 `tower` rows, in one run. None trained again, and each took 89 to 135 µs for each vector, against 562
