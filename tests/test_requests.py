@@ -202,6 +202,30 @@ def test_a_cap_that_leaves_fewer_than_k_rows_returns_them_all(index, dataset):
             assert len(groups) == len(set(groups)) == group_count
 
 
+def test_written_values_add_only_their_own_groups_to_a_cap(cluster, dataset):
+    index = build_index(cluster, "groups", dataset, "ip", row_count=ROW_COUNT // 2)
+    client = cluster.connect()
+
+    def search():
+        query = dataset.queries[0]
+        return client.search(
+            "groups", query, 100, group_by="is_active", max_per_group=2, timeout=60
+        )
+
+    list_count = search().cost.lists_scanned
+    client.update("groups", [7], {"is_active": [not index.rows[7]["is_active"]]})
+    result = search()
+    assert len(result.ids) == 4
+    assert result.cost.lists_scanned <= 2 * list_count
+
+    client.update("groups", [8, 9], {"topic": [1000, 1001], "is_active": [None, None]})
+    assert {8, 9} < set(search().ids.tolist())
+    result = client.search(
+        "groups", dataset.queries[0], 100, group_by="topic", max_per_group=1, timeout=60
+    )
+    assert len(result.ids) == 42
+
+
 def check_commands(cluster, index, dataset, directory, **options):
     """`search` returns the answers of the client, and `bench` their recall against the oracle."""
     k, vector_count = 200, options.pop("vectors_per_query")

@@ -10,6 +10,7 @@
 #include <absl/strings/str_join.h>
 
 #include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/group_counter.h"
 #include "rpc/query_vectors.h"
 #include "serve/coordinator/written_rows.h"
 #include "serve/delta/version_delta.h"
@@ -40,12 +41,9 @@ uint64_t GetMaxCappedRowCount(const Query& query) {
   const pb::AttributeColumn& column =
       query.pinned.data().codec().ToProto().attributes(static_cast<int>(column_index));
   const DeltaSnapshot* delta = query.pinned.delta.get();
-  const bool has_written_values =
-      delta != nullptr && (delta->written_count > 0 || (column_index < delta->updates.size() &&
-                                                        !delta->updates[column_index].IsEmpty()));
-  if (MayHaveNulls(column) || has_written_values) return UINT64_MAX;
-  return std::clamp<uint64_t>(column.max_code(), 1, query.request.k()) *
-         query.request.max_per_group();
+  const uint64_t group_count =
+      delta != nullptr ? delta->max_group_counts[column_index] : GetMaxGroupCount(column);
+  return group_count * query.request.max_per_group();
 }
 
 }  // namespace

@@ -75,6 +75,9 @@ VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_c
       updates_(codec_.ToProto().attributes_size()),
       common_rows_(GetPairFunction(codec_.metric()), codec_.dimension(),
                    codec_.ToProto().attributes()) {
+  for (const pb::AttributeColumn& column : codec_.ToProto().attributes()) {
+    group_counters_.emplace_back(column);
+  }
   for (const uint32_t number : local_shards) {
     Shard shard{.rows = {GetPairFunction(codec_.metric()), codec_.dimension(),
                          codec_.ToProto().attributes()}};
@@ -86,6 +89,11 @@ VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_c
 
 void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
   state_.revision = write.revision;
+  for (std::string_view tuples = write.tuples; !tuples.empty();) {
+    for (const uint32_t column : write.columns) {
+      group_counters_[column].AddWrittenKey(ConsumeKey(tuples));
+    }
+  }
   if (write.kind == pb::WRITE_KIND_UPSERT) {
     ApplyUpsert(write, now);
   } else if (write.kind == pb::WRITE_KIND_UPDATE) {
@@ -183,6 +191,9 @@ void VersionDelta::Publish(TimePoint time) {
   for (const auto& writer : updates_) {
     snapshot->updates.push_back(writer != nullptr ? writer->TakeSnapshot() : ColumnUpdates());
     if (writer != nullptr) snapshot->memory_bytes += writer->GetMemoryBytes();
+  }
+  for (const GroupCounter& counter : group_counters_) {
+    snapshot->max_group_counts.push_back(counter.max_group_count());
   }
   for (auto& [number, shard] : shards_) {
     snapshot->shard_rows[number] = shard.rows.TakeSnapshot();

@@ -23,6 +23,7 @@
 #include <absl/status/statusor.h>
 
 #include "index/attributes/column_updates.h"
+#include "index/attributes/group_counter.h"
 #include "index/delta/row_index.h"
 #include "index/encoding/codec.h"
 #include "serve/delta/stored_row_cache.h"
@@ -56,8 +57,9 @@ struct DeltaSnapshot {
   uint64_t hidden_count = 0;
   // The live written rows of all shards.
   uint64_t written_count = 0;
-  // By attribute.
+  // Both by attribute.
   std::vector<ColumnUpdates> updates;
+  std::vector<uint64_t> max_group_counts;
   // The same in all snapshots. `memory_bytes` omits it.
   std::shared_ptr<StoredRowCache> row_cache = std::make_shared<StoredRowCache>();
 
@@ -130,6 +132,7 @@ class VersionDelta {
   uint64_t common_row_room_;
   ConcurrentIdMap id_states_;
   std::vector<std::unique_ptr<ColumnUpdateWriter>> updates_;
+  std::vector<GroupCounter> group_counters_;
   RowIndex common_rows_;
   std::map<uint32_t, Shard> shards_;
 
