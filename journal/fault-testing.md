@@ -404,3 +404,14 @@ One run in namespaces, with seed 3, 125,000 rows and 1,000 queries/s. Its 22 CPU
 to 160. The checker found no wrong answer and no missed change. It failed `availability` in 8 and 11 rounds of the two histories, all
 from 211 s on and mostly with `DEADLINE_EXCEEDED`, and `deadline` for 28 and 2 outcomes. The recorded queries of a round fell from
 over 1,000 to about 200 meanwhile. Whether the machine or the product caused that was not established, so the test still needs idle CPUs.
+
+## The standard run with 0.5.0
+
+At 2e71ad9e, in namespaces, with seed 3, 500,000 rows and 4,000 queries/s, and with a higher scheduling priority than the machine's
+other work. No counted query failed in any of the 36 rounds that have a limit, and no outcome was late. So the load of the machine
+probably caused the failures above.
+
+The larger history failed `exact answer` for 130,397 searches, and the fault was the oracle's. Every request had one answer throughout
+the run, but half of them differed from the reference's in a few rows. The served version had raw precise lists (566 MB). Its reference was built
+beside it, had a smaller share of the drives, and chose 12 bits (413 MB). The drive space is an input of a build, so the test now
+drops the served index before it builds the references.

@@ -103,6 +103,9 @@ def record_history(host, history, options):
         time.sleep(options.extra_s)
         recorder.record_recovery()
     print(f"{time.time():.0f} building the reference indexes", flush=True)
+    # A build chooses its lists for the available drive space, so a reference needs the same space.
+    with connect_admin(target) as admin:
+        admin.drop_index(target.index)
     record_reference_answers(target, history)
 
 
