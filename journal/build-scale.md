@@ -208,5 +208,3 @@ That takes half an hour. 200 billion vectors need 32 GB of memory and over 24 GB
 
 Neither includes writes. A version of 200 billion vectors takes 5.75 TB on each of 40 nodes, so the
 default server of `plan` holds three.
-
-At the last run, `scale_benchmark` ended with `CalibrationState has inconsistent sizes`, and overstated the bytes for each node.
