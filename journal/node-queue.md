@@ -138,16 +138,15 @@ Three alternating searches on `rec` with 16 threads and trials of 3 s. This Zen 
 The medians differ by 5.7x, but 0.4.0 reaches only 18% of its saturation rate here, against 24% to 48% on faster VMs. The saturation rate
 gains 12% at equal bytes. The preset at 10M was built but not served: its gate reads 49.7 / 90.3 at k = 1,000 / 3,000, against 35.5 / 81.0 with 0.4.0.
 
-**Twenty nodes are the open problem.** Before 0.3.0, `rec` had a goodput of 8,500 and a closed loop of 14,200 there, and the preset 26,300 and 35,600.
+**Twenty nodes looked like a regression.** Before 0.3.0, `rec` had a goodput of 8,500 and a closed loop of 14,200 there, and the preset 26,300 and 35,600.
 
 | | Nodes per query | CPU ms | Closed loop | Goodput |
 | --- | --- | --- | --- | --- |
 | 6d763a2c with the search for scales, on a VM with host stalls | 3.3 | 2.2 | 7,830, 8,885 | 3,004 |
 | 3b2bc004, on the slow VM | 2.1 | 2.2 | 8,895, 7,554 | 3,732 |
 
-No run alternated with 0.4.0, so the size of the regression is unknown. At 70% of that goodput the cores are 37% busy, and the misses are timeouts of
-queries with 512 lists or more, or of ones that no run answered. Beside a batch job they reach 0.36%. Nothing was tried against them. The next step is to
-trace such a query: its rounds and its calls to other shards.
+At 70% of that goodput the cores are 37% busy, and the misses are timeouts of
+queries with 512 lists or more, or of ones that no run answered. Beside a batch job they reach 0.36%. [Later runs](shard-fan-out.md#twenty-nodes-against-040) traced them, and found 0.4.0 to be worse.
 
 ## The rules in detail
 

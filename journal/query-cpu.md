@@ -124,3 +124,7 @@ loading only the candidates' primary counts, moved that time and saved none: rou
 | The rest | 255 |
 
 Half of it is tmpfs, so only fewer bytes would change it much. Routing is 8%.
+
+`rec` at 2e71ad9e, on one core of Zen 5 in a closed loop, takes 0.81 ms for 1.01 MB. The kernel has 54% of the core's samples: 21% to copy from tmpfs and
+18% to find its pages. The largest functions in user space are the id table's loop with 5.1%, routing's kernel with 3.3% and the scan with 2.7%.
+No further change was tried.

@@ -63,3 +63,48 @@ Plain `tower` 10M on 40 nodes has 4.3 tasks, and 2.8 with the new limit, at 2,07
 [tower-fleet.md](tower-fleet.md).
 
 **Not reached:** 75% of twenty times one node's goodput. The cost of a further node was not lowered.
+
+## Twenty nodes against 0.4.0
+
+One search had given `rec` a goodput of 3,732 on 20 nodes, against 8,500 for a release before 0.3.0 on another VM. That looked like a
+regression, and the suspects were the precise lists, the shards' contents and the dispatcher. **Against 0.4.0 there is none.** Its index
+reads as many lists, 153 against 154 for 5,938 requests, and involves 2.6 nodes against 2.2.
+
+The table is from one idle Zen 3 VM, with memory-backed reference nodes and the code of 2e71ad9e. Each cell is one trial of 10 s, and a
+column has one seed, so all rows have the same popular queries. The VM's speed varied by 1.3x, which hides smaller differences in the closed loop.
+
+| | Closed loop | Missed at 3,900 | 4,480 | 5,180 | 5,810 |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 9,084, 9,163 | 0.154% | 0.138% | 0.745% | 0.513% |
+| **Default** | 8,659, 8,160, 10,100, 10,693 | 0.061% | 0.025% | 0.023% | 0.010% |
+| No hedge while the node answers pings | 9,710, 11,388 | 0.064% | 0.022% | 0.023% | 0.021% |
+| No hedge before a node is silent | 10,466 | 0.051% | | 0.021% | |
+| A node counts as slow from 4 times the mean latency, not 1.25 | 10,196, 10,676 | 0.054% | 0.025% | 0.027% | 0.038% |
+| `--copies 6`: 1.13 MB, 2.24 nodes | 9,049 | 0.008% | | 0.010% | |
+| `--copies 3`: 1.44 MB, 1.89 nodes | 9,145 | 0.005% | | 0.265% | |
+| `--no-precise-lists`: 1.24 MB, 1.70 nodes | 10,549 | 0.003% | | 0.087% | |
+
+The default has 4 copies and reads 1.25 MB. With 2 it read 2.04 MB on 1.45 nodes. No variant was clearly better, and none was adopted.
+
+**What misses.** Nearly all misses of the default are requests for a few queries that never finish in time. Of the 10,000 queries, 20 are
+[outliers](plan-scan-estimate.md) that rank the lists of every shard and scan 1,024 of them. Those take a median of 7 ms and succeed. Three need a
+second batch, to 2,048 or 9,216 lists. They are 0.03% of the requests on average, but fail a short trial in which one of them is popular, at any
+rate. That may be what ended the earlier search, which was not traced. Each build has its own such queries, so the column of 3,900 compares luck rather than designs.
+
+**What bounds the rate.** A throwaway simulation replayed 10,125 traced plans, with earliest-deadline queues and the dispatcher's cost function.
+Its saturation rate is 8,450.
+
+| Simulated | Missed at 5,000 | At 6,500 |
+| --- | --- | --- |
+| The dispatcher | 0.119% | 0.72% |
+| A random replica | 0.608% | 4.13% |
+| The replica with the least work, known exactly | 0.066% | 0.48% |
+| Scans of over 256 lists divided among replicas | 0.140% | 0.98% |
+| Without the outliers | 0.117% | 0.89% |
+
+So perfect dispatching would gain under 10%, and dividing scans nothing. The most popular query has 6% of the requests, and one query in a hundred
+reads over 1,000 lists. Such a second adds a third to the work, on the three or four replicas of a few shards. [Cache replicas](hot-spots.md) exist for that
+case, but these measurements turn the cache off.
+
+Precise lists are divided unevenly, from 0 to 6,662 of a shard's 14,400 lists. Every shard still has at least 7,700 others, and the nodes' CPU
+use at 5,810 queries/s is 0.50 to 0.61 cores, so no space was reserved for them.
