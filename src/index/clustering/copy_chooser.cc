@@ -34,14 +34,6 @@ constexpr double kMaxEffort = 4;
 // its queries. The mean alone is noisy, and favors the lists that all queries read.
 constexpr double kProbeQueryCount = 96;
 constexpr float kProbeRowShare = 0.6F;
-// Those candidates miss a row's queries from other topics. So a second pass samples this many of
-// the queries that the chosen lists do not cover, and adds the best lists for each as candidates.
-constexpr double kUncoveredQueryCount = 4;
-constexpr size_t kCandidatesPerUncoveredQuery = 8;
-constexpr float kUncoveredProbeRowShare = 0.2F;
-constexpr float kMinUncoveredPrices = 2;
-constexpr float kUncoveredPower = 1;
-constexpr float kUncoveredPriceFactor = 1.2F;
 // The rows whose candidates are found together.
 constexpr size_t kBatchSize = 384;
 // The queries that stand for all that gain from one entry.
@@ -64,9 +56,6 @@ struct Row {
   std::span<const float> vector;
   double effort;
   std::vector<RowDemand::Need> needs;  // Not empty.
-  // Indices into the nearby lists. The first `chosen_count` hold the row, starting with its primary.
-  std::vector<uint32_t> candidates;
-  size_t chosen_count = 0;
 };
 
 // Keeps up to about `count` of `needs`, with probabilities proportional to their weights, and
@@ -136,8 +125,7 @@ class CopyChooser {
         lists_(space_, ListPartitions(inputs.neighbors), inputs.states),
         statistics_(ComputeQueryStatistics(inputs.queries)),
         prices_(ListPrices(inputs, statistics_.difficulty)),
-        candidate_finder_(lists_.vectors, prices_, statistics_.ramp_width),
-        uncovered_candidate_finder_(lists_.vectors, prices_, statistics_.ramp_width) {
+        candidate_finder_(lists_.vectors, prices_, statistics_.ramp_width) {
     for (const RowDemand::Query& query : demand_.queries()) {
       const pb::ScoreRamps& ramps = query.source->read_ramps();
       demand_.ScaleWeight(read_ramps_.size(), query.source->difficulties(query.index));
@@ -158,9 +146,7 @@ class CopyChooser {
           std::min(kMaxEffort, std::max(1.0, std::sqrt(SumWeights(needs) / high_demand)));
       Row row{rows[i], vectors.row(i), effort, SampleNeeds(needs, kQueryCount * effort)};
       if (!row.needs.empty()) batch.push_back(std::move(row));
-      if (batch.size() < kBatchSize) return;
-      ProposeBatch(batch, gainers);
-      batch.clear();
+      if (batch.size() == kBatchSize) ProposeBatch(std::exchange(batch, {}), gainers);
     });
     if (!batch.empty()) ProposeBatch(batch, gainers);
   }
@@ -235,83 +221,40 @@ class CopyChooser {
     return queries;
   }
 
-  // Appends the point between `row` and the mean of `queries` that has `row_share` of the row.
-  void AppendProbe(const Row& row, std::span<const RowDemand::Need> needs, float row_share,
-                   Matrix& probes) const {
-    std::vector<uint32_t> queries(needs.size());
-    std::ranges::transform(needs, queries.begin(), &RowDemand::Need::query);
-    std::vector<float> point(probes.dimension());
-    AddResiduals(demand_.vectors(), queries, std::vector<float>(queries.size(), 1), point);
-    space_.ConvertToMeanQuery(queries.size(), point);
+  ByteVectors MakeProbes(std::span<const Row> rows) const {
+    Matrix points(rows.size(), inputs_.model.center_size());
+    std::vector<uint32_t> queries;
     std::vector<float> buffer;
-    const std::span<const float> own = PrepareRoutingQuery(metric_, row.vector, buffer);
-    for (size_t i = 0; i < own.size(); ++i) point[i] += row_share * (own[i] - point[i]);
-    probes.AppendRow(point);
-  }
-
-  // Appends the best `counts[i]` lists for probe `i` to the candidates of `rows[i]`.
-  void AddCandidates(MatrixView probes, std::span<Row* const> rows,
-                     std::span<const size_t> counts, CandidateFinder& finder) const {
-    if (rows.empty()) return;
-    ByteVectors vectors;
-    space_.AppendQueries(MakeRoutingQueries(metric_, probes), vectors);
-    finder.FindCandidates(vectors, counts, [&](size_t i, std::span<const Match> lists) {
-      std::vector<uint32_t>& candidates = rows[i]->candidates;
-      const size_t old_count = candidates.size();
-      for (const Match& list : lists) {
-        if (std::ranges::count(std::span(candidates).first(old_count), list.index) == 0) {
-          candidates.push_back(list.index);
-        }
+    for (size_t index = 0; const Row& row : rows) {
+      queries.clear();
+      for (const RowDemand::Need& need : SampleNeeds(row.needs, kProbeQueryCount)) {
+        queries.push_back(need.query);
       }
-    });
+      const std::span<float> point = points.row(index++);
+      AddResiduals(demand_.vectors(), queries, std::vector<float>(queries.size(), 1), point);
+      space_.ConvertToMeanQuery(queries.size(), point);
+      const std::span<const float> own = PrepareRoutingQuery(metric_, row.vector, buffer);
+      for (size_t i = 0; i < own.size(); ++i) point[i] += kProbeRowShare * (own[i] - point[i]);
+    }
+    ByteVectors probes;
+    space_.AppendQueries(MakeRoutingQueries(metric_, points), probes);
+    return probes;
   }
 
-  void ProposeBatch(std::span<Row> rows, QueryMeanBuilder* gainers) {
-    Matrix probes(0, space_.dimension());
-    std::vector<Row*> probe_rows;
+  void ProposeBatch(std::span<const Row> rows, QueryMeanBuilder* gainers) {
     std::vector<size_t> counts;
-    for (Row& row : rows) {
-      row.candidates = {inputs_.model.primary_lists(row.index)};
-      row.chosen_count = 1;
-      AppendProbe(row, SampleNeeds(row.needs, kProbeQueryCount), kProbeRowShare, probes);
-      probe_rows.push_back(&row);
-      counts.push_back(kCandidateCount * row.effort);
-    }
-    AddCandidates(probes, probe_rows, counts, candidate_finder_);
-
-    probes = Matrix(0, space_.dimension());
-    probe_rows.clear();
-    std::vector<Row*> unfinished_rows;
-    for (Row& row : rows) {
-      ChooseCandidates(row, kFirstPriceFactor, kLastPriceFactor);
-      const std::vector<RowDemand::Need> uncovered_needs = SampleUncoveredNeeds(row);
-      if (uncovered_needs.empty()) {
-        if (gainers != nullptr) AddGainers(row, *gainers);
-        continue;
+    for (const Row& row : rows) counts.push_back(kCandidateCount * row.effort);
+    const auto propose_row = [&](size_t index, std::span<const Match> lists) {
+      const Row& row = rows[index];
+      candidates_.assign(1, inputs_.model.primary_lists(row.index));
+      for (const Match& list : lists) {
+        if (list.index != candidates_[0]) candidates_.push_back(list.index);
       }
-      unfinished_rows.push_back(&row);
-      for (const RowDemand::Need& need : uncovered_needs) {
-        AppendProbe(row, {&need, 1}, kUncoveredProbeRowShare, probes);
-        probe_rows.push_back(&row);
-      }
-    }
-    counts.assign(probe_rows.size(), kCandidatesPerUncoveredQuery);
-    AddCandidates(probes, probe_rows, counts, uncovered_candidate_finder_);
-    for (Row* row : unfinished_rows) {
-      ChooseCandidates(*row, kUncoveredPriceFactor, kUncoveredPriceFactor);
-      if (gainers != nullptr) AddGainers(*row, *gainers);
-    }
-  }
-
-  // Requires the state of ChooseCandidates(row). Empty if those needs cannot pay for a copy.
-  std::vector<RowDemand::Need> SampleUncoveredNeeds(const Row& row) const {
-    if (kUncoveredQueryCount == 0) return {};
-    const float weight_unit = GetWeightUnit(row);
-    std::vector<RowDemand::Need> needs = row.needs;
-    for (size_t i = 0; i < needs.size(); ++i) needs[i].weight = weights_[i] * weight_unit;
-    if (SumWeights(needs) <= kMinUncoveredPrices * prices_[row.candidates[0]]) return {};
-    for (auto& need : needs) need.weight = std::pow(need.weight / weight_unit, kUncoveredPower);
-    return SampleNeeds(needs, kUncoveredQueryCount * row.effort);
+      ComputeReadProbabilities(row.needs);
+      ChooseCandidates(row);
+      if (gainers != nullptr) AddGainers(row, *gainers);
+    };
+    candidate_finder_.FindCandidates(MakeProbes(rows), counts, propose_row);
   }
 
   void ComputeReadProbabilities(std::span<const RowDemand::Need> needs) {
@@ -337,21 +280,18 @@ class CopyChooser {
   }
 
   // A lazy greedy choice: gains only fall, so only the best candidate's needs to be current.
-  // Leaves only the chosen candidates in `row`.
-  void ChooseCandidates(Row& row, float first_price_factor, float last_price_factor) {
-    candidates_ = row.candidates;
-    ComputeReadProbabilities(row.needs);
+  void ChooseCandidates(const Row& row) {
     const size_t stride = query_panels_.stride();
     const float weight_unit = GetWeightUnit(row);
     weights_.assign(stride, 0);
     for (size_t i = 0; i < row.needs.size(); ++i) {
       weights_[i] = static_cast<int16_t>(row.needs[i].weight / weight_unit);
     }
-    const float price_slope = (last_price_factor - first_price_factor) / candidates_.size();
+    const float price_slope = (kLastPriceFactor - kFirstPriceFactor) / candidates_.size();
     const auto compute_surplus = [&](uint32_t candidate) {
       return ComputeDotProduct(weights_, &probabilities_[candidate * stride]) *
                  (weight_unit / kFullProbability) -
-             prices_[candidates_[candidate]] * (first_price_factor + price_slope * candidate);
+             prices_[candidates_[candidate]] * (kFirstPriceFactor + price_slope * candidate);
     };
     const auto cover_queries = [&](uint32_t candidate) {
       const int16_t* probabilities = &probabilities_[candidate * stride];
@@ -364,11 +304,9 @@ class CopyChooser {
     };
 
     chosen_.clear();
-    for (uint32_t candidate = 0; candidate < row.chosen_count; ++candidate) {
-      cover_queries(candidate);
-    }
+    cover_queries(0);
     heap_.clear();
-    for (uint32_t candidate = row.chosen_count; candidate < candidates_.size(); ++candidate) {
+    for (uint32_t candidate = 1; candidate < candidates_.size(); ++candidate) {
       const float surplus = compute_surplus(candidate);
       if (surplus > 0) heap_.emplace_back(surplus, candidate);
     }
@@ -388,9 +326,6 @@ class CopyChooser {
       proposals_.push_back({row.index, lists_.ids[list], surplus + prices_[list]});
       cover_queries(candidate);
     }
-    row.chosen_count = chosen_.size();
-    row.candidates.clear();
-    for (const uint32_t candidate : chosen_) row.candidates.push_back(candidates_[candidate]);
   }
 
   // The remaining weight of a query includes the factor 1 - p of FindReaders.
@@ -427,7 +362,6 @@ class CopyChooser {
   const QueryStatistics statistics_;
   const std::vector<float> prices_;  // For each of `lists_`.
   CandidateFinder candidate_finder_;
-  CandidateFinder uncovered_candidate_finder_;
   std::vector<ReadRamp> read_ramps_;  // For each query of `demand_`.
 
   // The state of one row.
