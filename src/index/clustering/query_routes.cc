@@ -26,7 +26,6 @@ constexpr double kMinMeasuredRecall = 0.8;
 constexpr double kMaxMeasuredRecall = 0.95;
 // Of a query's own measurement. The mean of its partition has the rest of the weight.
 constexpr double kOwnShare = 0.8;
-constexpr double kRampOwnShare = 0.8;
 // Unseen queries and the largest k need more lists than were measured.
 constexpr double kReadScale = 1.4;
 // For FindNeighbors, a query publishes this many lists, spread over this share of its read ramp.
@@ -195,10 +194,10 @@ void RouteQueries(uint32_t trial_count, std::span<const pb::QueryMeasurements> m
   for (size_t query = 0; query < routes.size(); ++query) {
     const Route& route = routes[query];
     // A further result saves a query reads in proportion to those that it needs.
-    const double excess = log_ratios[query].value_or(mean) - mean;
-    queries.add_difficulties(PortableExp2(mean + kOwnShare * excess));
-    const double read_count = (trial_count == 0 ? 1 : kReadScale) * kInitialReadCount *
-                              PortableExp2(mean + kRampOwnShare * excess);
+    const double difficulty =
+        PortableExp2(mean + kOwnShare * (log_ratios[query].value_or(mean) - mean));
+    queries.add_difficulties(difficulty);
+    const double read_count = (trial_count == 0 ? 1 : kReadScale) * kInitialReadCount * difficulty;
     const double end_rank = std::min<double>(kReadRampEnd * read_count, max_rank);
     queries.mutable_read_ramps()->add_starts(
         route.GetScore(end_rank * kReadRampStart / kReadRampEnd));
