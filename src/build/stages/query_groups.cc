@@ -7,11 +7,14 @@
 #include <numeric>
 #include <utility>
 
+#include <hwy/base.h>
+
 #include "index/kernels/dense_kernels.h"
 #include "index/kernels/exact_search.h"
 #include "index/kernels/kmeans.h"
 #include "index/kernels/selection.h"
 #include "index/query/query_anchors.h"
+#include "util/parallel.h"
 
 namespace flashvec {
 namespace {
@@ -45,6 +48,8 @@ constexpr size_t kPackedValueCount = size_t{64} * 1024;
 constexpr size_t kCenterBatchSize = 512;
 constexpr size_t kKernelBatchSize = 32;
 constexpr size_t kSearchBatchSize = 4096;
+// The build has no other task while it compares its calibration queries with the whole log.
+constexpr size_t kMaxThreadCount = 8;
 
 template <typename Value>
 std::span<const Value> GetBatch(std::span<const Value> values, size_t first, size_t max_size) {
@@ -181,14 +186,17 @@ std::vector<GroupRadii> QueryGroupFinder::FindRadii(MatrixView centers,
 
 std::vector<QueryGroup> QueryGroupFinder::FindGroups(
     std::span<const uint32_t> center_rows, std::span<const uint32_t> distinct_rows) const {
-  std::vector<QueryGroup> groups;
-  while (groups.size() < center_rows.size()) {
-    const Matrix centers =
-        GatherNormalizedRows(GetBatch(center_rows, groups.size(), kCenterBatchSize));
+  std::vector<QueryGroup> groups(center_rows.size());
+  const size_t batch_count = hwy::DivCeil(center_rows.size(), kCenterBatchSize);
+  const size_t thread_count = std::min(kMaxThreadCount, GetAvailableCpuCount());
+  RunInParallel(batch_count, thread_count, [&](size_t batch) {
+    size_t index = batch * kCenterBatchSize;
+    const Matrix centers = GatherNormalizedRows(GetBatch(center_rows, index, kCenterBatchSize));
     for (const GroupRadii& radii : FindRadii(centers, distinct_rows, kNearDuplicateRule)) {
-      groups.push_back({center_rows[groups.size()], radii});
+      groups[index] = {center_rows[index], radii};
+      ++index;
     }
-  }
+  });
   return groups;
 }
 
