@@ -34,6 +34,13 @@ constexpr double kMaxEffort = 4;
 // its queries. The mean alone is noisy, and favors the lists that all queries read.
 constexpr double kProbeQueryCount = 96;
 constexpr float kProbeRowShare = 0.6F;
+// A small k needs a query's best results in its first few lists, so the read ramp of a result
+// shrinks by up to kShrinkagePerDepth times its depth. Only a wide ramp keeps a row with few needs
+// from overfitting them: with kHalfShrinkageNeedCount, the shrinkage is halved. See
+// journal/read-ramps.md.
+constexpr float kShrinkagePerDepth = 0.9F;
+constexpr float kMaxShrinkageDepth = 0.8F;
+constexpr float kHalfShrinkageNeedCount = 3000;
 // The rows whose candidates are found together.
 constexpr size_t kBatchSize = 384;
 // The queries that stand for all that gain from one entry.
@@ -55,6 +62,8 @@ struct Row {
   uint32_t index;
   std::span<const float> vector;
   double effort;
+  // The share of a read ramp's width that is removed for each unit of a need's depth.
+  float ramp_shrinkage;
   std::vector<RowDemand::Need> needs;  // Not empty.
 };
 
@@ -68,7 +77,7 @@ std::vector<RowDemand::Need> SampleNeeds(std::span<const RowDemand::Need> needs,
     skipped_weight += std::min(need.weight, min_weight);
     if (skipped_weight <= min_weight) continue;
     skipped_weight -= min_weight;
-    sample.push_back({need.query, std::max(need.weight, min_weight)});
+    sample.push_back({need.query, std::max(need.weight, min_weight), need.depth});
   }
   return sample;
 }
@@ -144,7 +153,10 @@ class CopyChooser {
     demand_.ForEachRow(vectors, [&](size_t i, std::span<const RowDemand::Need> needs) {
       const double effort =
           std::min(kMaxEffort, std::max(1.0, std::sqrt(SumWeights(needs) / high_demand)));
-      Row row{rows[i], vectors.row(i), effort, SampleNeeds(needs, kQueryCount * effort)};
+      const float ramp_shrinkage =
+          kShrinkagePerDepth * needs.size() / (needs.size() + kHalfShrinkageNeedCount);
+      Row row{rows[i], vectors.row(i), effort, ramp_shrinkage,
+              SampleNeeds(needs, kQueryCount * effort)};
       if (!row.needs.empty()) batch.push_back(std::move(row));
       if (batch.size() == kBatchSize) ProposeBatch(std::exchange(batch, {}), gainers);
     });
@@ -250,14 +262,15 @@ class CopyChooser {
       for (const Match& list : lists) {
         if (list.index != candidates_[0]) candidates_.push_back(list.index);
       }
-      ComputeReadProbabilities(row.needs);
+      ComputeReadProbabilities(row);
       ChooseCandidates(row);
       if (gainers != nullptr) AddGainers(row, *gainers);
     };
     candidate_finder_.FindCandidates(MakeProbes(rows), counts, propose_row);
   }
 
-  void ComputeReadProbabilities(std::span<const RowDemand::Need> needs) {
+  void ComputeReadProbabilities(const Row& row) {
+    const std::span<const RowDemand::Need> needs = row.needs;
     const size_t stride = hwy::RoundUpTo(needs.size(), BytePanels::kPanelWidth);
     queries_.resize(needs.size());
     read_ends_.assign(stride, 0);
@@ -265,8 +278,9 @@ class CopyChooser {
     for (size_t i = 0; i < needs.size(); ++i) {
       queries_[i] = needs[i].query;
       const ReadRamp& ramp = read_ramps_[needs[i].query];
-      read_ends_[i] = ramp.end;
-      read_slopes_[i] = ramp.slope;
+      const float shrinkage = row.ramp_shrinkage * std::min(needs[i].depth, kMaxShrinkageDepth);
+      read_ends_[i] = ramp.end + shrinkage / ramp.slope;
+      read_slopes_[i] = ramp.slope / (1 - shrinkage);
     }
     query_panels_.Assign(demand_.vectors(), queries_);
     probabilities_.resize(std::max(probabilities_.size(), candidates_.size() * stride));

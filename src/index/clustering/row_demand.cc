@@ -55,15 +55,16 @@ void RowDemand::ForEachRow(MatrixView rows,
   ByteVectors targets;
   space_.AppendTargets(rows, targets);
   std::vector<Need> needs;
-  scanner_.FindNegative(
-      targets, MakeIndexRange(targets.size()), [&](size_t row, std::span<const Match> matches) {
-        needs.resize(matches.size());
-        std::ranges::transform(matches, needs.begin(), [&](const Match& match) {
-          const Query& query = queries_[match.index];
-          return Need{match.index, query.weight * GetResultValue(match.score * query.result_slope)};
-        });
-        visit(row, needs);
-      });
+  scanner_.FindNegative(targets, MakeIndexRange(targets.size()),
+                        [&](size_t row, std::span<const Match> matches) {
+                          needs.resize(matches.size());
+                          std::ranges::transform(matches, needs.begin(), [&](const Match& match) {
+                            const Query& query = queries_[match.index];
+                            const float depth = match.score * query.result_slope;
+                            return Need{match.index, query.weight * GetResultValue(depth), depth};
+                          });
+                          visit(row, needs);
+                        });
 }
 
 double SumWeights(std::span<const RowDemand::Need> needs) {

@@ -49,6 +49,7 @@ class RowDemand {
   struct Need {
     uint32_t query;  // Index into queries().
     float weight;    // That of the query, times the value of the row as its result.
+    float depth;     // Of the row in the query's result ramp.
   };
 
   // Both arguments must outlive the object.
