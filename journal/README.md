@@ -12,6 +12,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Finding all results of the training queries](training-reach.md)
 - [Training the routing and the lists together](joint-training.md)
 - [Training the lists of a large index](training-at-scale.md)
+- [The width of the read ramps](read-ramps.md)
 - [The coordinates of inner-product versions](index-space.md)
 - [Finding a query's lists within 1 MB of centroids](centroid-routing.md)
 - [The order in which a query reads its lists](list-ranking.md)
