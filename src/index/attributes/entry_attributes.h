@@ -13,4 +13,7 @@ namespace flashvec {
 // kPackedIdPadding past the end of that attribute.
 std::string ReadEntryKey(const Codec& list_codec, const char* list, int column_index, size_t entry);
 
+// Starts to load the dictionary's key for that call.
+void PrefetchEntryKey(const Codec& list_codec, const char* list, int column_index, size_t entry);
+
 }  // namespace flashvec

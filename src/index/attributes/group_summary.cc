@@ -20,6 +20,15 @@ namespace {
 // A bucket at the level v holds the share (v / kMaxLevel)^2 of the list capacity.
 constexpr size_t kLevelBits = 4;
 constexpr uint32_t kMaxLevel = 15;
+// For each byte, the sum of the squares of its two levels.
+constexpr auto kSquareSums = [] {
+  std::array<uint16_t, 256> sums = {};
+  for (uint32_t byte = 0; byte < sums.size(); ++byte) {
+    sums[byte] =
+        (byte & kMaxLevel) * (byte & kMaxLevel) + (byte >> kLevelBits) * (byte >> kLevelBits);
+  }
+  return sums;
+}();
 constexpr size_t kSamplesPerList = 2;
 // The first byte of a summary is 0, or for value lists, the index of their first column plus 1.
 constexpr size_t kSummaryHeaderBytes = 1;
@@ -159,6 +168,37 @@ class SummaryCondition {
  public:
   SummaryCondition(const ColumnFilter& filter, const ColumnSection& section)
       : filter_(&filter), section_(&section) {
+    SelectBuckets(filter, section);
+    for (uint64_t rest = buckets_; rest != 0; rest &= rest - 1) {
+      const size_t bucket = std::countr_zero(rest);
+      level_masks_[bucket / 2] |= kMaxLevel << bucket % 2 * kLevelBits;
+      first_byte_ = std::min(first_byte_, bucket / 2);
+      end_byte_ = bucket / 2 + 1;
+    }
+  }
+
+  float SumBuckets(const char* summary) const {
+    uint64_t sum = 0;
+    const auto* levels = reinterpret_cast<const uint8_t*>(summary + section_->levels_offset);
+    for (size_t i = first_byte_; i < end_byte_; ++i)
+      sum += kSquareSums[levels[i] & level_masks_[i]];
+    const float share = static_cast<float>(sum) / (kMaxLevel * kMaxLevel);
+    return omits_nulls_ ? std::max(share, kMinAssumedFill) : share;
+  }
+
+  // How often SumBuckets counts the entry of `sample`.
+  int CountSampleBuckets(const char* summary, size_t sample) const {
+    if (omits_nulls_) return 1;
+    return std::popcount(
+        buckets_ & section_->GetBucketMask(section_->sample_layout, GetSamples(summary), sample));
+  }
+
+  bool AcceptsSample(const char* summary, size_t sample) const {
+    return filter_->MatchesEntry(section_->sample_layout, GetSamples(summary), sample);
+  }
+
+ private:
+  void SelectBuckets(const ColumnFilter& filter, const ColumnSection& section) {
     const pb::AttributeColumn& column = *section.column;
     // Any entry may have been updated.
     const bool accepts_any_entry = filter.has_matching_updates || filter.is_negated ||
@@ -177,35 +217,16 @@ class SummaryCondition {
     }
   }
 
-  float SumBuckets(const char* summary) const {
-    uint64_t sum = 0;
-    for (uint64_t rest = buckets_; rest != 0; rest &= rest - 1) {
-      const uint64_t level =
-          ReadPackedId(summary + section_->levels_offset, kLevelBits, std::countr_zero(rest));
-      sum += level * level;
-    }
-    const float share = static_cast<float>(sum) / (kMaxLevel * kMaxLevel);
-    return omits_nulls_ ? std::max(share, kMinAssumedFill) : share;
-  }
-
-  // How often SumBuckets counts the entry of `sample`.
-  int CountSampleBuckets(const char* summary, size_t sample) const {
-    if (omits_nulls_) return 1;
-    return std::popcount(
-        buckets_ & section_->GetBucketMask(section_->sample_layout, GetSamples(summary), sample));
-  }
-
-  bool AcceptsSample(const char* summary, size_t sample) const {
-    return filter_->MatchesEntry(section_->sample_layout, GetSamples(summary), sample);
-  }
-
- private:
   const char* GetSamples(const char* summary) const { return summary + section_->samples_offset; }
 
   const ColumnFilter* filter_;
   const ColumnSection* section_;
   uint64_t buckets_ = 0;
   bool omits_nulls_ = false;
+  // The bits of `buckets_` in the packed levels, and the range of the bytes that have some.
+  std::array<uint8_t, kMaxBucketCount / 2 + 1> level_masks_ = {};
+  size_t first_byte_ = SIZE_MAX;
+  size_t end_byte_ = 0;
 };
 
 // Of the samples that lie in the buckets of their list's bound, and of those that match.

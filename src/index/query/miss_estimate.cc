@@ -93,11 +93,10 @@ double EstimateUnreadMissRate(const MissEstimateInputs& inputs) {
   // Excluded ids are often earlier pages, and every row that those missed is among the nearest k.
   double late_excluded_count = 0;
   double last_rank = 0;
-  for (const uint64_t id : inputs.exclude_ids) {
-    const auto rank = ranks.find(id);
-    if (rank == ranks.end()) continue;
-    if (rank->second >= early_list_count) ++late_excluded_count;
-    last_rank = std::max<double>(last_rank, rank->second);
+  for (const auto [id, rank] : ranks) {
+    if (!inputs.exclude_ids.contains(id)) continue;
+    if (rank >= early_list_count) ++late_excluded_count;
+    last_rank = std::max<double>(last_rank, rank);
   }
   // For a small k, it matters that a count of 0 only shows an expected count of under about 1.
   late_excluded_count += std::min(1.0, ComputePower(last_rank / early_list_count, kMissExponent));

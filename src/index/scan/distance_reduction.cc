@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "index/encoding/packed_ids.h"
 #include "index/routing/centroid_kernels.h"
+#include "index/scan/id_table.h"
 
 namespace flashvec {
 namespace {
@@ -75,13 +74,12 @@ void ReductionCollector::CollectReductions(std::span<const uint64_t> ids,
                                            std::vector<float>& reductions) const {
   reductions.assign(scorers_.empty() ? 0 : ids.size(), 0);
   if (differences_.empty()) return;
-  absl::flat_hash_map<uint64_t, size_t> indices(2 * ids.size());
-  for (size_t i = 0; i < ids.size(); ++i) indices.emplace(ids[i], i);
+  IdTable id_table;
+  id_table.Assign(ids);
   std::vector<std::pair<size_t, float>> copies;
-  for (const auto [difference, id] : differences_) {
-    const auto index = indices.find(id);
-    if (index != indices.end()) copies.emplace_back(index->second, difference);
-  }
+  id_table.FindIds(
+      differences_.size(), [this](size_t i) { return differences_[i].id; },
+      [&](size_t i, size_t index) { copies.emplace_back(index, differences_[i].distance); });
   // This fixes the order of each sum.
   std::ranges::sort(copies);
   for (size_t begin = 0, end = 0; begin < copies.size(); begin = end) {

@@ -1,13 +1,11 @@
 #include "index/scan/entry_selector.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
 #include <span>
 
-#include <absl/container/flat_hash_map.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "index/encoding/list_layout.h"
@@ -31,8 +29,6 @@ constexpr size_t kPrefetchDistanceLists = 4;
 
 // A larger result has only a sample of its errors, so that it fits in a message.
 constexpr size_t kMaxErrorCount = 32'768;
-
-constexpr size_t kHashBitsPerId = 32;
 
 constexpr size_t kMinChunkSize = 16384;
 constexpr size_t kMaxIdleChunkCount = 256;
@@ -124,24 +120,21 @@ CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
 void EntrySelector::SelectByWeightedMeans(size_t limit, ErrorEstimator estimate_error,
                                           ShardResult& result) {
   const std::span<const uint64_t> ids = AverageNearestEntries(limit).ids();
-  WeightedAverager averager(ids.size());
-  // Few entries have one of `ids`, and testing a bit costs far less than a failed lookup.
-  std::vector<bool> has_hash(std::bit_ceil(kHashBitsPerId * (ids.size() + 1)));
-  const int shift = std::countl_zero(has_hash.size() - 1);
-  for (const uint64_t id : ids) {
-    has_hash[id * kIdHashFactor >> shift] = true;
-    averager.AddId(id);
-  }
-  for (const auto& [list_id, distances, entry_count, list_index, first_entry_index] : lists_) {
-    const auto* packed_ids = reinterpret_cast<const char*>(distances.data() + distances.size());
-    for (size_t i = 0; i < entry_count; ++i) {
-      const uint64_t id = ReadPackedId(packed_ids, id_bits_, i);
-      if (!has_hash[id * kIdHashFactor >> shift]) continue;
-      if (const std::optional<size_t> index = averager.FindId(id)) {
-        averager.AddEstimate(*index, distances[i],
-                             estimate_error(list_index, first_entry_index + i, distances[i]));
-      }
-    }
+  thread_local WeightedAverager averager;
+  averager.Reset(ids.size());
+  averager.id_table().Insert(ids, [](size_t, size_t) {});
+  for (const StoredList& list : lists_) {
+    const auto* packed_ids =
+        reinterpret_cast<const char*>(list.distances.data() + list.distances.size());
+    const auto get_id = [packed_ids, id_bits = id_bits_](size_t entry) {
+      return ReadPackedId(packed_ids, id_bits, entry);
+    };
+    averager.id_table().FindIds(list.entry_count, get_id, [&](size_t entry, size_t index) {
+      const float distance = list.distances[entry];
+      averager.AddEstimate(
+          index, distance,
+          estimate_error(list.list_index, list.first_entry_index + entry, distance));
+    });
   }
   averager.SelectNearest(limit, kInfinity, result);
   std::vector<float>& errors = result.errors;
@@ -153,8 +146,9 @@ void EntrySelector::SelectByWeightedMeans(size_t limit, ErrorEstimator estimate_
 void EntrySelector::ComputeStatistics(std::span<const ListId> lists, size_t list_capacity,
                                       std::span<const uint64_t> ids,
                                       ScanStatistics& statistics) const {
-  absl::flat_hash_map<uint64_t, uint32_t> result_indices(ids.size());
-  for (uint32_t i = 0; i < ids.size(); ++i) result_indices.emplace(ids[i], i);
+  thread_local IdTable result_ids;
+  thread_local std::vector<uint32_t> near_entries;
+  result_ids.Assign(ids);
   statistics.first_list_indices.assign(ids.size(), 0);
   statistics.measured_shares.assign(lists.size(), 0);
   // Descending, so that the first list of an id is written last.
@@ -165,11 +159,19 @@ void EntrySelector::ComputeStatistics(std::span<const ListId> lists, size_t list
     statistics.measured_shares[index] = static_cast<float>(list->entry_count) / list_capacity;
     const std::span distances = list->distances;
     const auto* packed_ids = reinterpret_cast<const char*>(distances.data() + distances.size());
-    for (size_t entry = 0; entry < list->entry_count; ++entry) {
-      if (distances[entry] > max_selected_distance_) continue;
-      const auto result = result_indices.find(ReadPackedId(packed_ids, id_bits_, entry));
-      if (result != result_indices.end()) statistics.first_list_indices[result->second] = index;
+    GrowTo(list->entry_count, near_entries);
+    uint32_t* entries = near_entries.data();
+    size_t near_count = 0;
+    for (uint32_t entry = 0; entry < list->entry_count; ++entry) {
+      entries[near_count] = entry;
+      near_count += distances[entry] <= max_selected_distance_ ? 1 : 0;
     }
+    const auto get_id = [=, id_bits = id_bits_](size_t i) {
+      return ReadPackedId(packed_ids, id_bits, entries[i]);
+    };
+    result_ids.FindIds(near_count, get_id, [&](size_t, size_t result_index) {
+      statistics.first_list_indices[result_index] = index;
+    });
   }
 }
 

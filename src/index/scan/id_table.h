@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -7,9 +8,6 @@
 #include <vector>
 
 namespace flashvec {
-
-// The high bits of its product with an id are a hash.
-inline constexpr uint64_t kIdHashFactor = 0x9e3779b97f4a7c15;
 
 // Numbers distinct ids in order of first insertion. A query inserts thousands of ids, of which an
 // unpredictable third are new, so unlike in a general hash map that case is not a branch. The table
@@ -28,11 +26,58 @@ class IdTable {
                         : InsertReserved(wide_slots_, ids, visit);
   }
 
+  // Replaces the contents with the distinct `ids`, which keep their indices.
+  void Assign(std::span<const uint64_t> ids) {
+    Reset(ids.size());
+    Insert(ids, [](size_t, size_t) {});
+  }
+
+  // Calls visit(i, the index of get_id(i) in ids()) for each i below `count` whose id is in the
+  // table, in ascending order. That takes far fewer mispredicted branches than single lookups.
+  template <typename GetId, typename Visit>
+  void FindIds(size_t count, GetId get_id, Visit visit) const {
+    wide_slots_.empty() ? FindInSlots(narrow_slots_, count, get_id, visit)
+                        : FindInSlots(wide_slots_, count, get_id, visit);
+  }
+
   size_t size() const { return size_; }
   std::span<const uint64_t> ids() const { return {ids_.data(), size_}; }
 
  private:
+  // The high bits of its product with an id are a hash.
+  static constexpr uint64_t kIdHashFactor = 0x9e3779b97f4a7c15;
+
   void Reserve(size_t max_size);
+
+  template <typename Slot, typename GetId, typename Visit>
+  void FindInSlots(const std::vector<Slot>& slot_vector, size_t count, GetId get_id,
+                   Visit visit) const {
+    constexpr size_t kChunkSize = 256;
+    const Slot* slots = slot_vector.data();
+    const uint64_t* stored_ids = ids_.data();
+    const uint64_t slot_mask = slot_vector.size() - 1;
+    const int shift = std::countl_zero(slot_mask);
+    uint32_t positions[kChunkSize];
+    uint32_t indices[kChunkSize];
+    for (size_t first = 0; first < count; first += kChunkSize) {
+      // Most absent ids have an empty slot.
+      size_t candidate_count = 0;
+      for (size_t i = first; i < std::min(count, first + kChunkSize); ++i) {
+        const int32_t content = slots[get_id(i) * kIdHashFactor >> shift];
+        positions[candidate_count] = i;
+        indices[candidate_count] = content;
+        candidate_count += 1 + (content >> 31);
+      }
+      for (size_t j = 0; j < candidate_count; ++j) {
+        const uint64_t id = get_id(positions[j]);
+        int64_t index = indices[j];
+        for (uint64_t slot = id * kIdHashFactor >> shift; index >= 0 && stored_ids[index] != id;) {
+          index = slots[++slot & slot_mask];
+        }
+        if (index >= 0) visit(positions[j], index);
+      }
+    }
+  }
 
   // `ids` may be a prefix of `ids_` if `size_` is 0.
   template <typename Slot, typename Id, typename Visit>

@@ -5,6 +5,8 @@
 
 #include <gmock/gmock.h>
 
+#include "util/hash.h"
+
 namespace flashvec {
 namespace {
 
@@ -25,6 +27,21 @@ TEST(IdTableTest, NumbersIdsInOrderOfFirstInsertion) {
   EXPECT_THAT(table.ids(), ElementsAre(7, UINT64_MAX, 0));
   table.Reset(/*expected_size=*/3);
   EXPECT_THAT(InsertIds(table, std::vector<uint64_t>{0}), ElementsAre(0));
+}
+
+TEST(IdTableTest, FindsExactlyThePresentIds) {
+  for (const size_t id_count : {0, 1, 1000, 40000}) {
+    std::vector<uint64_t> ids(id_count);
+    for (size_t i = 0; i < id_count; ++i) ids[i] = MixBits(3 * i);
+    IdTable table;
+    table.Assign(ids);
+    size_t match_count = 0;
+    table.FindIds(3 * id_count + 5, MixBits, [&](size_t i, size_t index) {
+      EXPECT_EQ(i, 3 * index);
+      EXPECT_EQ(index, match_count++);
+    });
+    EXPECT_EQ(match_count, id_count);
+  }
 }
 
 TEST(IdTableTest, KeepsIndicesWhenItGrows) {

@@ -60,12 +60,12 @@ ShardResultView SortEntries(std::span<const ShardResultView> results, DuplicateR
     return result.ids.empty() || !result.errors.empty();
   };
   if (entry_count > 0 && std::ranges::all_of(results, has_errors)) {
-    WeightedAverager averager(entry_count);
+    thread_local WeightedAverager averager;
+    averager.Reset(entry_count);
     for (const ShardResultView& result : results) {
-      for (size_t i = 0; i < result.ids.size(); ++i) {
-        averager.AddEstimate(averager.AddId(result.ids[i]), result.distances[i],
-                             result.GetError(i));
-      }
+      averager.id_table().Insert(result.ids, [&result](size_t i, size_t index) {
+        averager.AddEstimate(index, result.distances[i], result.GetError(i));
+      });
     }
     averager.SelectNearest(entry_count, FindProvenDistance(results), sorted);
     return ShardResultView::FromResult(sorted);

@@ -1,19 +1,22 @@
 #include "index/scan/tuple_collector.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/log/check.h>
 
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/entry_attributes.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
+#include "index/scan/id_table.h"
 
 namespace flashvec {
 namespace {
 
 constexpr size_t kMaxRetainedBytes = size_t{1} << 20;
+// The keys of a large dictionary are rarely in the CPU's cache.
+constexpr size_t kPrefetchBatchSize = 64;
 
 }  // namespace
 
@@ -40,19 +43,30 @@ void TupleCollector::CollectTuples(std::span<const uint64_t> ids, TupleVector& t
     uint32_t list_index = 0;
     uint32_t entry = 0;
   };
-  absl::flat_hash_map<uint64_t, Location> locations(2 * ids.size());
-  for (const uint64_t id : ids) locations.try_emplace(id);
+  thread_local IdTable id_table;
+  id_table.Assign(ids);
+  std::vector<Location> locations(ids.size());
   for (uint32_t list_index = 0; list_index < lists_.size(); ++list_index) {
     const StoredList& list = lists_[list_index];
-    const char* packed_ids = &bytes_[list.offset + list.codec->layout().ids_offset];
-    const size_t id_bits = list.codec->id_bits();
-    for (uint32_t entry = 0; entry < list.entry_count; ++entry) {
-      const auto location = locations.find(ReadPackedId(packed_ids, id_bits, entry));
-      if (location != locations.end()) location->second = {list_index, entry};
-    }
+    const auto get_id = [packed_ids = &bytes_[list.offset + list.codec->layout().ids_offset],
+                         id_bits = list.codec->id_bits()](size_t entry) {
+      return ReadPackedId(packed_ids, id_bits, entry);
+    };
+    id_table.FindIds(list.entry_count, get_id,
+                     [&](uint32_t entry, size_t index) { locations[index] = {list_index, entry}; });
   }
-  for (const uint64_t id : ids) {
-    const auto [list_index, entry] = locations.find(id)->second;
+  for (size_t i = 0; i < locations.size(); ++i) {
+    if (i % kPrefetchBatchSize == 0) {
+      for (const auto [list_index, entry] :
+           std::span(locations).subspan(i) | std::views::take(kPrefetchBatchSize)) {
+        const StoredList& list = lists_[list_index];
+        for (const uint32_t column_index : column_indices_) {
+          PrefetchEntryKey(*list.codec, &bytes_[list.offset], static_cast<int>(column_index),
+                           entry);
+        }
+      }
+    }
+    const auto [list_index, entry] = locations[i];
     const StoredList& list = lists_[list_index];
     for (const uint32_t column_index : column_indices_) {
       CHECK_OK(AppendKey(

@@ -3,11 +3,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
-#include <optional>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
-
+#include "index/scan/id_table.h"
 #include "index/scan/merge.h"
 
 namespace flashvec {
@@ -17,14 +15,13 @@ namespace flashvec {
 // the order of addition. Not thread-safe.
 class WeightedAverager {
  public:
-  explicit WeightedAverager(size_t expected_id_count) : indices_(expected_id_count) {}
-
-  // Both return the index of `id`. Adding it again changes nothing.
-  size_t AddId(uint64_t id);
-  std::optional<size_t> FindId(uint64_t id) const {
-    const auto entry = indices_.find(id);
-    return entry == indices_.end() ? std::nullopt : std::optional<size_t>(entry->second);
+  void Reset(size_t max_id_count) {
+    id_table_.Reset(max_id_count);
+    totals_.assign(max_id_count, {});
   }
+
+  // Numbers the ids. The caller inserts them.
+  IdTable& id_table() { return id_table_; }
 
   // Every id needs one. `error` is the positive standard error of `distance`.
   void AddEstimate(size_t index, float distance, float error);
@@ -40,8 +37,7 @@ class WeightedAverager {
     float min_distance = std::numeric_limits<float>::infinity();
   };
 
-  absl::flat_hash_map<uint64_t, size_t> indices_;
-  std::vector<uint64_t> ids_;
+  IdTable id_table_;
   std::vector<Totals> totals_;
 };
 
