@@ -188,6 +188,32 @@ def test_a_cap_on_near_duplicates_keeps_the_promise(cluster, dataset, has_precis
             assert_promise_holds(np.array(recalls), k)
 
 
+def test_a_cap_that_leaves_mainly_distant_rows_keeps_the_promise(cluster, tmp_path):
+    """Each topic has its own groups. Distant written rows fill the answer of the first batch."""
+    rng = np.random.default_rng(6)
+    centers, weights = 2 * rng.normal(size=(50, 16)), 1 / np.arange(1, 51)
+    topics = rng.choice(50, 32_000, p=weights / weights.sum())
+    vectors = np.float32(rng.normal(centers[topics]))
+    sellers = (30 * topics + rng.integers(30, size=len(topics))).tolist()
+    options = {
+        "k_range": "1000:3000",
+        "queries": write_matrix(tmp_path / "q.fbin", vectors[30_100:]),
+    }
+    attributes = {"seller": sellers[:20_000]}
+    index = WrittenIndex(cluster, "topics", vectors[:20_000], attributes, "cosine", **options)
+    index.upsert(
+        list(range(20_000, 30_000)), vectors[20_000:30_000], {"seller": sellers[20_000:30_000]}
+    )
+    # The queries are in the largest topic.
+    oracle, queries = Oracle(index), vectors[30_000:][topics[30_000:] == 0][:30, None]
+    options = {"group_by": "seller", "max_per_group": 2}
+    recalls = [
+        np.isin(oracle.search(query, 1000, **options)[0], result.ids).mean()
+        for query, result in zip(queries, index.search(queries, 1000, **options), strict=True)
+    ]
+    assert_promise_holds(np.array(recalls), 1000)
+
+
 def test_a_cap_that_leaves_fewer_than_k_rows_returns_them_all(index, dataset):
     for group_by, conditions, group_count in [
         ("is_active", None, 2),

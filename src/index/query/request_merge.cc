@@ -126,6 +126,7 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
   };
   const bool has_errors = std::ranges::any_of(
       vectors, [](const VectorResults& vector) { return !vector.results->errors.empty(); });
+  std::vector<double> rank_sums(vectors.size());
   GroupCounter groups(has_cap ? k : 0);
   const auto add_row = [&](const ResultMerger::Entry& entry) {
     return groups.AddRow(entry, has_cap ? cap.get_group_key(entry.id) : "");
@@ -139,11 +140,16 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
       continue;
     }
     ++entry.vector->answer_count;
+    rank_sums[entry.vector - vectors.data()] += static_cast<double>(entry.index) + 0.5;
     answer.ids.push_back(entry.id);
     answer.distances.push_back(static_cast<float>(entry.distance));
     if (answer.ids.size() == k) answer.radius = entry.distance;
   }
   SortTiedIds(answer.distances, answer.ids);
+  for (size_t i = 0; VectorResults& vector : vectors) {
+    const double area = std::max<double>(vector.answer_count * vector.depth, 1);
+    vector.rank_factor = has_cap ? std::max(1.0, 2 * rank_sums[i++] / area) : 1;
+  }
 
   const size_t depth = groups.rows().size();
   while (has_errors && !merger.empty() && groups.rows().size() < depth + GetWindowRadius(depth)) {

@@ -23,6 +23,10 @@ struct VectorResults {
   size_t depth = 0;
   // The rows of the answer that have their distance from this vector.
   size_t answer_count = 0;
+  // Twice the mean rank of those rows, over `depth`; from 1 to 2. A scan misses its deepest rows
+  // most often, and a cap may leave mainly those. They need the lists of this multiple of the
+  // depth.
+  double rank_factor = 1;
 };
 
 struct GroupCap {

@@ -189,7 +189,7 @@ void RequestPlan::ResumePlans() {
       const double limit = request_.max_per_group > 0 ? kMaxCappedDepth : request_.query.k;
       // The depth of a minor vector is far less certain than that of a dominant one.
       const double count =
-          kDepthMargin * depth_factor *
+          kDepthMargin * depth_factor * vector_results_[i].rank_factor *
           (predicts_depths ? std::max(depth, max_depths[i] / kNegligibleDepthMargin) : depth);
       k = std::max<size_t>(k, std::llround(std::min(count + 2 * std::sqrt(count), limit)));
     }
@@ -246,7 +246,8 @@ bool RequestPlan::AreDepthsCovered(double depth_factor) const {
   double ratio_sum = 0;
   for (size_t i = 0; i < request_.vector_count; ++i) {
     const VectorResults& vector = vector_results_[i];
-    ratio_sum += static_cast<double>(vector.answer_count * vector.depth) / plans_[i]->k();
+    ratio_sum += vector.rank_factor * static_cast<double>(vector.answer_count * vector.depth) /
+                 plans_[i]->k();
   }
   const double max_ratio = scan_step_count_ < 2 ? kMaxCoveredDepthRatio : kDepthMargin;
   return depth_factor * ratio_sum <= max_ratio * static_cast<double>(answer_.ids.size());
