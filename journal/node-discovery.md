@@ -22,6 +22,9 @@ None was measured; the call has about 50 bytes for each node.
 - **A discovered node must report the cluster id of the listed ones** before it gets a request. Through a tunnel,
   `127.0.0.1:7001` can be a node of the developer's own cluster, with the same node id and index name. Nodes of 0.4.0 report no
   id, so they are used only if listed.
+- **Every connection is checked**, for writes too. A check every 5 s let a channel reconnect to another cluster's node that had taken
+  over the address, and return its answers. A test with fake nodes showed that; one run with real processes did not. The check
+  costs a round trip for each connection.
 - **The token follows the TLS handshake**, which checks the advertised host name. Without TLS, an address other than
   loopback needs `allow_insecure`, as a listed one does.
 - **A connected node stays even if a list omits it**, because the list may come from a node that is cut off.

@@ -13,8 +13,7 @@ lists of half an even share. Each vector's first distances are extrapolated to t
 reads only for the vectors with a share of it.
 
 Scans return the attribute keys of their results, which serve both the cap and `return_attributes`. Codes would be smaller, but
-written and updated values have none. The audit gets the plain answer of one vector, chosen by its share of the answer, so it checks
-neither the merge nor the cap. `bench` does, with a second implementation.
+written and updated values have none. `bench` and the audit score the merged answer with a second implementation.
 
 The tables are single runs in one process, on builds with default options and the attributes of `benchmarks/check_requests.py`.
 "Small `rec`" is 200,000 rows. Ratios are lists relative to a plain query. [docs/benchmarks.md](../docs/benchmarks.md#requests) has the final figures.
@@ -56,6 +55,47 @@ codes. The merged answer is still as dense as that of one vector behind 500 rows
 Together they raised the bytes of the whole request from 9.1 to 11.2 times a plain query on `rec`, from 9.3 to 10.5 on `text`, and from 7.7 to 8.1 on
 `tower`, at the same recall. The first test is therefore too broad for filters that remove few rows.
 
+## The union had wrong distances
+
+Found by an independent tester (a model). With `k_per_vector`, a row had its distance to the vector that selected it. A nearer vector may have too
+many nearer rows to select it. The oracles of `bench` and of the tests made the same assumption, so they agreed.
+
+| Option | Assessment |
+| --- | --- |
+| Deepen each vector to the largest radius of any | Under `ip`, a long vector can have most of the index within that radius |
+| Look up the union's rows by id | One read for each row, a further round trip, and formats 1 to 4 have no id index |
+| **Score each vector's lists against all vectors** | No further read. The scoring grows with the square of the vector count |
+
+Only the last was built. A scan returns how much nearer each result is to another vector, averaged over its copies, so the errors of similar vectors
+cancel. For 8 vectors on 5,000 raw rows under `ip`, the recall rose from 0.85 to 0.999. On 200,000 rows of `tower`, 12 vectors with
+`k_per_vector` 250 take a node 14.8 ms of CPU, against 6.1 ms without it at about the same bytes.
+
+## A cap that leaves mainly distant rows gave wrong answers
+
+Also found by that tester. A plan for the depth of the answer finds 90% of the rows up to it, but few of the deepest. If the groups are within
+clusters, the cap removes nearly all of the query's own cluster, and those deepest rows are the answer. The first guess was that written rows made
+the depth look covered. The traces showed a k near the true depth, and a low recall all the same. Without writes, the first answer is short, and
+its extrapolation had overestimated the depth enough to hide the fault.
+
+A plan now reads for twice the mean rank of the answer's rows. That is the depth if the cap removes rows evenly, and at most twice the depth.
+
+| Cap 2, k = 1,000, after half as many upserts as built rows | Before | After |
+| --- | --- | --- |
+| 60,000 clustered rows: mean recall, and the share below 0.8 | 0.931, 11% | 0.967, 0% |
+| 20,000 rows, queries in the largest cluster: mean recall | 0.40 | 0.976 |
+
+The lists of seven kinds of capped request on 200,000 rows of `tower` grew by at most 1%.
+
+## The audit
+
+A sampled request keeps the plain answer of one vector, chosen by its share of the answer, and also the merged answer. The exact search runs for each
+vector, bounded by the last 64 ids, and returns each row's smallest distance and group in the same pass. A third pass for those would have added half
+of the audit's reads. The reported recall is that of the merged answer. Corrections follow the single vector, because they change its list count, and
+could not repair a fault in the merge.
+
+Not audited: merged answers beyond 1,000 vectors in one audit, the rows after a short answer's last one, and requests whose sampled vector has a k
+outside the version's range.
+
 ## The whole request
 
 Twelve vectors, 10,000 seen ids and seven conditions at k = 3,000, without the cap; 40 requests. Each row includes the earlier ones.
@@ -72,21 +112,47 @@ Twelve vectors, 10,000 seen ids and seven conditions at k = 3,000, without the c
 
 Three lists hold about 500 entries, so the far end of a small first batch says nothing about the depth. That caused the 60%.
 
-**Roofline.** Without the filter, the twelve vectors read 2.2 (small `rec`), 2.7 (`text`) and 3.3 times (`tower`) the lists of one. A filter
-that passes a scattered half needs 1.7 times the lists, which gives 3.7 to 5.6. The rest is margin: the recall is 0.96 to 0.98, because a
-fragmented filter reads at least 40 lists and 1.4 times its budget for every vector.
+**Roofline.** The whole request on 200,000 rows of `tower`, as a mean of 40. The first three rows are separate queries, one for each vector, at the
+depth that it reaches. On average 10.8 of the 12 vectors reach one.
 
-**CPU.** The profile is flat: a fifth for the group keys, of which 9% are cache misses in the dictionary; 14% for the errors; 12% for the
-filter's summaries; and 7% for its entries. The distances themselves take under 5%. A mean of 16 ms needs a quarter of that time, and so far fewer
-than the roughly 20,000 results that the scans of one request now annotate.
+| Lists | Relative to one plain query at k = 3,000 |
+| --- | --- |
+| Plain queries for those depths | 3.4 |
+| Plain queries for twice those depths, since the filter passes half of the rows | 4.6 |
+| Queries with the filter, for those depths | 8.3 |
+| The request's scans, which must first find the depths | 11.0 |
+| The request's reads, with each shared list once; recall 0.964 | 9.1 |
+
+So the goal of 6 is 1.3 times the roofline, and most of the miss is not in this plan. Calibration samples no fragmented filter, so each vector reads
+1.4 times the budget of its columns, and at least 40 lists. Without that factor the request read 7.2 at a recall of 0.949, and with 0.7 in its place
+6.5 at 0.933, with a third batch for 20%. The factor stays, since it covers every fragmented filter and one small index cannot show that it is safe to lower.
+
+**CPU.** The profile is flat. The errors, the statistics and the group keys of a scan each looked up every entry in a hash map. One batched lookup for
+all three, prefetched dictionary keys and histograms summed by bytes gave identical answers. A node's CPU time on that index fell from 51.9-54.5 ms to
+41.4-42.3 ms, in three alternating runs on a busy machine.
+
+| Share of the node's CPU time | Before | After |
+| --- | --- | --- |
+| Group keys in the scans | 14% | 8% |
+| Histogram sums of the filter's summaries | 6.4% | 3.7% |
+| Weighted means and statistics, without the error model | 12% | 7% |
+| The filter's entries | 5.0% | 6.7% |
+| The distances | 1.1% | 1.3% |
+
+The twelve vectors alone take 6.1 ms for 6.6 MB. At that rate the request's 15 MB would take 14 ms, and a mean of 16 ms at 70% load needs about 10.
+That goal therefore needs both fewer lists and far fewer than the 18,000 results that the scans annotate.
+
+**Python.** The client's process takes 1.7 ms of CPU for the whole request, of which 1.2 ms are in the calling thread. Encoding it in a loop takes
+0.18 ms, so most of that is probably cold caches after a wait of 45 ms. The filter is half of the thread's time.
 
 ## Left
 
 - The first batch measures a filter's misses, so it could also lower the budget of the second.
-- Prefetch the dictionary in `TupleCollector`, and keep `ResultAttributes` between merges.
+- Calibrate fragmented filters, which would replace their factor of 1.4.
+- Test a filter's entries with SIMD, and keep `ResultAttributes` between merges.
 - Groups that are large regions take a third batch in 3% to 18% of the requests.
 
-**Tests.** `tests/test_requests.py`, `RequestRecallTest`.
+**Tests.** `tests/test_requests.py`, `tests/test_audit.py`, `RequestRecallTest`.
 
 ## Costs and limits
 
