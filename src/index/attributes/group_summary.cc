@@ -180,8 +180,9 @@ class SummaryCondition {
   float SumBuckets(const char* summary) const {
     uint64_t sum = 0;
     const auto* levels = reinterpret_cast<const uint8_t*>(summary + section_->levels_offset);
-    for (size_t i = first_byte_; i < end_byte_; ++i)
+    for (size_t i = first_byte_; i < end_byte_; ++i) {
       sum += kSquareSums[levels[i] & level_masks_[i]];
+    }
     const float share = static_cast<float>(sum) / (kMaxLevel * kMaxLevel);
     return omits_nulls_ ? std::max(share, kMinAssumedFill) : share;
   }
