@@ -31,6 +31,20 @@ The margin of 1.3 and its bound are deleted. Recall at k = 100 / 1,000 of 300 me
 On `rec` the means already reached 0.911 or more, and every list count stayed the same. Six synthetic datasets of 24,000 rows that did not choose any constant
 had a lowest recall of 0.80 to 0.88 before, or 0.92 for one, and 0.939 or more after, with the same lists for single queries.
 
+With a million `tower` rows and `--k-range 1:3000`, at k = 10 / 100 / 1,000, for 2,000 single queries and 200 means:
+
+| Mean of | Recall before | After | Lists before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 0.927 / 0.918 / 0.909 | 0.928 / 0.919 / 0.910 | 41.6 / 51.8 / 133.7 | 42.2 / 52.6 / 135.8 |
+| 2 | 0.872 / 0.859 / 0.870 | 0.913 / 0.908 / 0.919 | 63 / 90 / 219 | 241 / 332 / 648 |
+| 5 | 0.850 / 0.852 / 0.856 | 0.990 / 0.987 / 0.991 | 76 / 112 / 239 | 2,123 / 3,035 / 5,385 |
+| 20 | 0.931 / 0.906 / 0.888 | 0.977 / 0.981 / 0.979 | 351 / 478 / 809 | 1,121 / 1,667 / 2,619 |
+
+A million `rec` rows got no correction. Their means reached 0.911 or more, except 0.898 for means of 20 at k = 10, which is within sampling error.
+
+**Cost.** Means that check themselves read far more than they need. Their counts suggest that the estimate of the codes' misses sends them to the precise lists.
+That check stays, because a relative recall does not measure the codes.
+
 | Rejected | Why |
 | --- | --- |
 | The same factor without a measurement (simulated) | Single queries read 2% to 7% more on `rec` and `text`, whose means need nothing |
@@ -39,7 +53,7 @@ had a lowest recall of 0.80 to 0.88 before, or 0.92 for one, and 0.939 or more a
 | Limiting the corrected count to the model's largest | Half centered, single queries read 14% more instead of 7% |
 | Exact neighbors for the means | They would have to be in the query sample, which changes every round and the stored format |
 
-**Open.** If the log has no common component, a mean is hardly distinguishable from a single query. Fully centered `tower` queries gave means 0.88 to 0.905 before the fix.
-Such a small shortfall is left to the audit.
+**Open.** If the log has no common component, a mean is hardly distinguishable from a single query. Means of 3 to 200 fully centered `tower` queries still reach only
+0.86 to 0.90 at k = 10 and 100, and 0.90 at k = 1,000. They are left to the audit. A classifier that also sees the centroid scores was not tried.
 
 **Test.** `test_means_of_several_queries_reach_the_target`.

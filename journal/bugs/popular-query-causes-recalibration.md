@@ -8,7 +8,7 @@ traffic has three of these vectors, and about a quarter of a healthy version's q
 that one reaches the target. The first guess, that repeats counted as independent samples of the mean, was wrong.
 
 **Fix.** Such a vector counts if it is below the target by three standard deviations of the distinct queries' recall, or by 0.10. If the mean of all
-requests misses the target, 0.01 suffices as before. The 1% rule and the quantile still count every request.
+requests misses the target, 0.01 suffices as before. The 1% rule and the quantile still count every request. None of the six builds is now recalibrated.
 
 **Not done.** A list count of its own for each frequent query would also make the remaining corrections cheap.
 
