@@ -233,25 +233,26 @@ std::vector<std::vector<uint32_t>> BoundedSearch::FindCandidates(
 
 GroundTruth BoundedSearch::Search(MatrixView queries, std::span<const ExactNeighbor> bounds,
                                   size_t k, size_t max_tie_count) const {
+  const auto search = [&](size_t first_query, size_t query_count, MatrixView vectors,
+                          std::span<const uint64_t> ids) {
+    ExactSearch exact(metric_, queries.SliceRows(first_query, query_count), k, max_tie_count);
+    exact.SetBounds(bounds.subspan(first_query, query_count));
+    exact.AddVectors(vectors, ids);
+    return std::move(exact).FinishUnordered();
+  };
   const std::vector<std::vector<uint32_t>> candidates = FindCandidates(queries, bounds);
   size_t candidate_count = 0;
   for (const std::vector<uint32_t>& rows : candidates) candidate_count += rows.size();
   if (candidate_count * kPairsPerCandidate > queries.row_count() * ids_.size()) {
-    ExactSearch exact(metric_, queries, k, max_tie_count);
-    exact.SetBounds(bounds);
-    exact.AddVectors(vectors_, ids_);
-    return std::move(exact).FinishUnordered();
+    return search(0, queries.row_count(), vectors_, ids_);
   }
 
   GroundTruth neighbors(queries.row_count());
+  std::vector<uint64_t> ids;
   for (size_t query = 0; query < queries.row_count(); ++query) {
-    for (const uint32_t row : candidates[query]) {
-      const ExactNeighbor neighbor = {
-          ComputeExactDistance(metric_, queries.row(query), vectors_.row(row)), ids_[row]};
-      if (neighbor <= bounds[query]) neighbors[query].push_back(neighbor);
-    }
-    KeepNearest(k, max_tie_count, neighbors[query]);
-    neighbors[query].shrink_to_fit();
+    ids.clear();
+    for (const uint32_t row : candidates[query]) ids.push_back(ids_[row]);
+    neighbors[query] = std::move(search(query, 1, GatherRows(vectors_, candidates[query]), ids)[0]);
   }
   return neighbors;
 }
