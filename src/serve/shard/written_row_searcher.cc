@@ -15,6 +15,9 @@ namespace {
 // A longer search continues on a helper thread, and lets other computations run after each slice.
 constexpr Duration kMaxInlineTime = std::chrono::milliseconds(2);
 constexpr Duration kSliceTime = std::chrono::milliseconds(5);
+// A search this close to its deadline stays on the serving thread, which would otherwise start
+// queries with later deadlines. Under overload, they would share the core until few finished.
+constexpr Duration kMaxInlineRemainingTime = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -67,7 +70,10 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
   };
   const auto search_slice = [&] { search_for(kSliceTime); };
   for (search_for(kMaxInlineTime); !search->IsDone();) {
-    if (loop_.GetTime() >= scope.deadline) {
+    const Duration remaining_time = scope.deadline - loop_.GetTime();
+    if (remaining_time <= kMaxInlineRemainingTime) {
+      search_for(remaining_time);
+      if (search->IsDone()) break;
       co_return absl::DeadlineExceededError("the deadline passed in the search of written rows");
     }
     CO_RETURN_IF_ERROR(
