@@ -52,6 +52,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Searching upserted rows](written-rows.md)
 - [Updating an attribute without its vector](attribute-updates.md)
 - [When and how to compact](compaction.md)
+- [Queries beside sustained writes](write-turnover.md)
 
 ## Builds
 
