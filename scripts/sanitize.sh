@@ -14,9 +14,11 @@ mkdir -p "$report_directory"
 export FLASHVEC_BINARY=$PWD/out/$preset/bin/flashvec
 # The sanitizers cannot see the allocations of Arrow's bundled allocators.
 export ARROW_DEFAULT_MEMORY_POOL=system
-export ASAN_OPTIONS="log_path=$report_directory/report"
-export UBSAN_OPTIONS="$ASAN_OPTIONS print_stacktrace=1"
-export TSAN_OPTIONS="$ASAN_OPTIONS suppressions=$PWD/scripts/tsan_suppressions.txt"
+log_option=log_path=$report_directory/report
+# Beside ASan, GCC's UBSan writes only to standard error. It therefore aborts, which ASan reports.
+export ASAN_OPTIONS="$log_option handle_abort=1"
+export UBSAN_OPTIONS="$log_option print_stacktrace=1 abort_on_error=1"
+export TSAN_OPTIONS="$log_option suppressions=$PWD/scripts/tsan_suppressions.txt"
 
 exit_code=0
 if (($# > 0)); then
