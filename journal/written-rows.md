@@ -71,6 +71,22 @@ rows was 0.65 at k = 2,000, and 54 of 200 answers with fewer than k matches lack
 
 A filter whose matches are nearly all results therefore visits the tags of every cell, like the 0.01% filter above.
 
+## Written rows that hide a displacement
+
+The plan subtracted the answer's written rows from its removed ids, since a written row usually replaces a hidden one. But where the
+chosen lists are exhausted, distant written rows fill the answer. The more the lists missed, the fewer removals were planned for. With
+60,000 built and 30,000 inserted rows in 100 clusters, these are the shares of queries below a recall of 0.8, where 1% is allowed:
+
+| Written rows offset | k = 3,000 behind 10,000 | With a quarter of the clusters deleted | The same, k = 2,000 behind 2,000 |
+| --- | --- | --- | --- |
+| Every removed id | 18% | Not measured | 12% |
+| Only hidden rows | 0% | 7% | 10% |
+| Only hidden rows, less one for each excluded id | 0% | 0% | 7% |
+| **Only hidden rows that are scattered among the results** | 0% | 0% | 0% |
+
+The last failures were queries in a deleted cluster, whose 3,100 hidden rows preceded every result. The mean rank of the hidden rows
+separates that from a replacement, and leaves evenly scattered writes as they were.
+
 ## Shards
 
 The lists of a home cover its queries only through trained copies. A written row that lived with its nearest group

@@ -66,9 +66,7 @@ bool MayHideDisplacement(const ListPlanner& planner, const QuerySpec& query) {
 
 double EstimateDepthRatio(const ScannedQuery& scanned) {
   const auto& [routing, query, planner, scans, answer, sample] = scanned;
-  // A written row takes the place of a hidden one.
-  const size_t removed_count =
-      answer.excluded_count - std::min(answer.excluded_count, answer.written_count);
+  const size_t removed_count = answer.excluded_count - answer.GetReplacedCount();
   // An incomplete answer has no further results to compare with.
   const size_t max_ids_per_result = answer.ids.size() < query.k ? 1 : kMaxScatteredIdsPerResult;
   const double depth = sample.excluded_count > max_ids_per_result * sample.ids.size()
@@ -115,7 +113,7 @@ Checks FindChecksOfScans(const ScannedQuery& scanned, double depth_ratio) {
   // Calibration measures filters without removed ids.
   const bool has_removed_ids = static_cast<double>(query.k + answer.excluded_count) >
                                kToleratedDepthRatio * static_cast<double>(query.k) +
-                                   static_cast<double>(answer.written_count);
+                                   static_cast<double>(answer.GetReplacedCount());
   return has_removed_ids ? Checks::kLists : Checks::kNone;
 }
 

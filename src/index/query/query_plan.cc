@@ -209,14 +209,25 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
 
 void QueryPlan::MergeScans(size_t k, MergedResult& merged) {
   bool has_own_id = false;
+  size_t hidden_count = 0;
+  size_t rank_sum = 0;
   const auto is_removed = [&](uint64_t id) {
     has_own_id |= id == query_.own_id;
-    return eligibility_->RemovesId(id);
+    if (eligibility_->ExcludesId(id)) return true;
+    if (!eligibility_->HidesId(id)) return false;
+    ++hidden_count;
+    rank_sum += merged.ids.size() + 1;
+    return true;
   };
   const bool removes_ids = query_.own_id || eligibility_->GetMaxRemovedCount() > 0;
   scans_.MergeResults(k, removes_ids ? IdPredicate(is_removed) : std::nullopt, duplicate_rule_,
                       written_task_.results.rows, merged);
   if (has_own_id) --merged.excluded_count;
+  // The mean rank of evenly scattered rows is half that of the last result, so this limit is twice
+  // the depth of the answer. It is small if the hidden rows precede the results, where written rows
+  // only fill in for unread lists.
+  const size_t max_count = 4 * rank_sum * state_.base_k / query_.k / std::max(hidden_count, 1UL);
+  merged.scattered_hidden_count = std::min({hidden_count, max_count, merged.excluded_count});
 }
 
 void QueryPlan::EvaluateScans() {
@@ -401,7 +412,8 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
 // Plans the lists that calibration has measured for a request that excludes the removed ids. A
 // query that checks enough relies on its estimate instead.
 bool QueryPlan::PlanForRemovedIds(ListDemand& demand) {
-  const size_t expected_count = answer_.written_count + state_.base_k - query_.k;
+  const size_t expected_count =
+      std::min(answer_.written_count + state_.base_k - query_.k, answer_.scattered_hidden_count);
   const size_t removed_count =
       std::min<size_t>(eligibility_->GetMaxRemovedCount(),
                        std::llround(GetMissingResultFactor() * answer_.excluded_count));

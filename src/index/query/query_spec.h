@@ -88,10 +88,14 @@ class Eligibility {
   }
 
   // Each merge calls it at most once for an id, nearest first.
-  bool RemovesId(uint64_t id) const {
+  bool RemovesId(uint64_t id) const { return ExcludesId(id) || HidesId(id); }
+  // These remove a written row of `id` as well.
+  bool ExcludesId(uint64_t id) const {
     return id == query_->own_id || exclude_ids_.contains(id) ||
-           (query_->denied_count > 0 && query_->is_denied(id)) ||
-           (query_->writes.hidden_count > 0 && query_->writes.is_hidden(id));
+           (query_->denied_count > 0 && query_->is_denied(id));
+  }
+  bool HidesId(uint64_t id) const {
+    return query_->writes.hidden_count > 0 && query_->writes.is_hidden(id);
   }
 
  private:

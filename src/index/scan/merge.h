@@ -1,6 +1,7 @@
 // Combines the shards' results into the answer, and proves that no shard's cutoff changed it.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -66,12 +67,17 @@ struct MergedResult {
   std::vector<float> errors;
   // The distinct excluded ids that precede the k-th result, or all of them if there is no k-th.
   size_t excluded_count = 0;
+  // Those of them that a write has hidden, as far as they are scattered among the results. Only
+  // they can have been replaced by the written rows of `ids`. QueryPlan sets it.
+  size_t scattered_hidden_count = 0;
   // The written rows among `ids`.
   size_t written_count = 0;
   // The indices of the truncated results whose omitted ids could belong to the answer. The answer
   // is final only if this is empty; otherwise scan those shards with a larger limit and merge
   // again.
   std::vector<size_t> unproven_shards;
+
+  size_t GetReplacedCount() const { return std::min(written_count, scattered_hidden_count); }
 };
 
 // std::nullopt is false for every id, and saves the calls.
