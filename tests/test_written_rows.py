@@ -5,7 +5,8 @@ import pytest
 
 import flashvec
 from benchmarks.node_stats import fetch_node_stats
-from harness import generate_dataset, search_exactly, wait_until
+from harness import generate_dataset, search_exactly, wait_until, write_matrix
+from harness.recall import assert_promise_holds
 from harness.written_index import WrittenIndex
 
 ROW_COUNT = 20_000
@@ -113,6 +114,32 @@ def test_replacing_every_row_adds_no_reads(cluster, dataset):
     for start, end in ((0, 1000), (1000, 10_000), (10_000, ROW_COUNT)):
         index.upsert(range(start, end), new_vectors[start:end])
         assert measure_queries() <= 1.3 * initial_count
+
+
+def test_deep_pages_reach_the_built_rows_behind_written_ones(cluster, tmp_path):
+    """Distant written rows fill the answer of the first batch."""
+    rng, built_count, row_count = np.random.default_rng(1), 60_000, 90_000
+    centers, weights = 2 * rng.normal(size=(100, 16)), 1 / np.arange(3, 103)
+    topics = rng.choice(100, row_count + 5100, p=weights / weights.sum())
+    vectors = np.float32(rng.normal(centers[topics]))
+    queries, logged_queries = np.split(vectors[row_count:], [100])
+    options = {"k_range": "10:3000", "queries": write_matrix(tmp_path / "q.fbin", logged_queries)}
+    index = WrittenIndex(cluster, "pages", vectors[:built_count], {}, "l2", shards=1, **options)
+    for ids in np.array_split(np.arange(built_count, row_count), 3):
+        index.upsert(ids.tolist(), vectors[ids])
+
+    def check_page(k, excluded_count):
+        ids, recalls = np.array(sorted(index.rows)), []
+        nearest_ids = ids[search_exactly(vectors[ids], queries, excluded_count + k, "l2")[0]]
+        for query, ranked_ids in zip(queries, nearest_ids, strict=True):
+            (result,) = index.search([query], k, exclude_ids=ranked_ids[:excluded_count])
+            recalls.append(np.isin(ranked_ids[excluded_count:], result.ids).mean())
+        assert_promise_holds(np.array(recalls), k)
+
+    check_page(3000, 10_000)
+    for topic in range(1, 100, 4):
+        index.delete(np.flatnonzero(topics[:built_count] == topic).tolist())
+    check_page(2000, 2000)
 
 
 def test_new_topic_and_long_rows_are_found_unless_denied_or_excluded(cluster, dataset):
