@@ -112,3 +112,30 @@ Again only parts of the suite ran, and every test that finished passed.
 | bf724a5 | ASan, UBSan | The unit tests of `dataset`, `rpc`, `dispatch`, `control`, `serve` and `client`; 123 cluster tests, after which the run of 158 was stopped | 0 |
 | 9f96707 | TSan | 26 cluster tests of node replacement, restores, audits and shutdowns, including the removals above | 0 |
 | a15ce69 | ASan, UBSan | 36 cluster tests of precise lists, restores, compatibility and ambiguous input | 0 |
+
+## Before 0.5.0
+
+These runs chose the tests of writes, HTTP, requests and discovery, on a machine with a load average of 40 to 220.
+
+| Commit | Preset | Tests | Reports |
+| --- | --- | --- | --- |
+| 2e71ad9e | TSan | 199 unit tests of `writelog` without its simulation, `serve` and `client`. 173 cluster tests passed, 3 failed, and 15 slow ones were stopped | 0 |
+| ac9b6607 | ASan, UBSan | 127 unit tests of `serve`. 146 cluster tests passed; the 2 that use S3 and the tests of `writelog` aborted | **UBSan, in the S3 SDK.** Once, 80 bytes leaked at exit, with only gRPC's frames |
+| The same, without that check | ASan, UBSan | 26 unit tests of `writelog`. Of 12 cluster tests of the write log and its faults, including those 2, one failed | 0 |
+
+| Failure | Cause | Result |
+| --- | --- | --- |
+| UBSan: an invalid `bool` | The SDK leaves two fields of its `ClientConfiguration` uninitialized, and `s3_http_client.cc` copies that struct | The check is off in that file |
+| That finding was in no report file | Beside ASan, GCC's UBSan ignores `log_path`. `-static-libubsan` moves ASan's reports to standard error instead | UBSan now aborts, and ASan reports the abort. **Earlier counts of reports, and the second row above, omit any UBSan finding in a process whose death its test survived** |
+| TSan: a write to a damaged log gave a plain timeout | Its last retry started just before the deadline, and replaced the cause | The client keeps the earlier error |
+| TSan: one compaction of `test_compacted_lists.py` | It exceeded the command timeout of 600 s | Unchanged |
+| Both: `test_faults_of_etcd_and_s3` of the write faults | It waits 120 s for a build, a rollback and a compaction. The logs show builds that still progressed, at over 80 s each | Unchanged, so this schedule's history was not checked under a sanitizer |
+
+| Fuzzer | Seconds | Inputs | Seeds |
+| --- | --- | --- | --- |
+| HTTP requests | 420 | 1.2 million | A JSON body for each method, also chunked |
+| Nested filters | 420 | 174,000 | None |
+| Log segments and write calls | 420 | 8.9 million | The segments of the frozen cluster |
+| The same, with attributes of every type | 360 | 8.0 million | Also a call for each pair of types |
+
+None found anything. The log's fuzzer at first had no float, time or list attribute; with them it covers 1,876 edges instead of 1,358.
