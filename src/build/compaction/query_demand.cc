@@ -20,7 +20,7 @@ namespace {
 constexpr size_t kMaxQueriesPerRow = 256;
 constexpr size_t kMaxCandidateCount = 384;
 constexpr size_t kMaxCopiesPerRow = 128;
-constexpr size_t kRowsPerBatch = 8192;
+constexpr size_t kRowsPerBatch = 32'768;
 constexpr size_t kQueriesPerBatch = 1024;
 // The rows by which the price level is found.
 constexpr size_t kTrialRowCount = 512;
@@ -138,16 +138,21 @@ class QueryCover {
       Prefetch(&routed_.queries[demand.query], sizeof(RoutedQueries::Query));
     }
     for (size_t i = 0; i < demands.size(); ++i) {
-      if (i + 2 < demands.size()) {
-        const std::span later_indices(routed_.queries[demands[i + 2].query].list_indices);
-        Prefetch(later_indices.data(), later_indices.size_bytes());
-      }
+      const uint32_t later_query = demands[std::min(i + 2, demands.size() - 1)].query;
+      const std::span later_indices = routed_.queries[later_query].list_indices;
+      std::span later_bytes(reinterpret_cast<const char*>(later_indices.data()),
+                            later_indices.size_bytes());
       const auto [query, weight] = demands[i];
-      for (const uint32_t list_index : routed_.queries[query].list_indices) {
+      for (size_t position = 0; const uint32_t list_index : routed_.queries[query].list_indices) {
+        if (position++ % (kCacheLineBytes / sizeof(uint32_t)) == 0) {
+          PrefetchPrefix<kCacheLineBytes>(later_bytes);
+        }
+        const float gain = gains_[list_index];
+        gains_[list_index] = gain + weight;
         candidates_[count] = list_index;
-        count += std::bit_cast<uint32_t>(gains_[list_index]) == 0 ? 1 : 0;
-        gains_[list_index] += weight;
+        count += std::bit_cast<uint32_t>(gain) == 0 ? 1 : 0;
       }
+      Prefetch(later_bytes.data(), later_bytes.size());
     }
     net_costs_.resize(count);
     for (size_t i = 0; i < count; ++i) {

@@ -204,7 +204,11 @@ absl::StatusOr<RoutedQueries> ReadRoutedQueries(const TaskContext& context,
       }
       indices.push_back(first_indices[partition] + index);
     }
-    query.list_indices = indices;
+    if (indices.empty()) return absl::OkStatus();
+    const RecordHandle handle = routed.arena.AllocateRecord(std::span(indices).size_bytes());
+    auto* stored_indices = reinterpret_cast<uint32_t*>(routed.arena.GetRecord(handle));
+    std::ranges::copy(indices, stored_indices);
+    query.list_indices = {stored_indices, indices.size()};
     return absl::OkStatus();
   }));
   return routed;

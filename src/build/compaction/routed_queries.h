@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,7 @@
 
 #include "build/task/task_context.h"
 #include "index/types.h"
+#include "util/record_arena.h"
 
 namespace flashvec {
 
@@ -37,12 +39,14 @@ struct RoutedQueries {
     double max_distance = 0;
     double ramp_width = 0;
     // Into `list_ids`.
-    std::vector<uint32_t> list_indices;
+    std::span<const uint32_t> list_indices;
   };
 
   Matrix vectors;
   std::vector<Query> queries;
   std::vector<ListId> list_ids;
+  // Holds all `list_indices` in huge pages, since each row reads those of random queries.
+  RecordArena arena;
 };
 
 absl::StatusOr<RoutedQueries> ReadRoutedQueries(const TaskContext& context,

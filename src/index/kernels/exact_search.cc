@@ -103,7 +103,8 @@ void ExactSearch::AddVectors(MatrixView vectors, std::span<const uint64_t> ids) 
   const size_t block_size = std::clamp<size_t>(kPackedValueCount / vectors.dimension(), 64, 1024);
   PackedVectors packed;
   Selector selector;
-  std::vector<float> distances(kQueryBatch * block_size);
+  std::vector<float> distances(std::min(kQueryBatch, queries_.row_count()) *
+                               std::min(block_size, ids.size()));
   for (size_t first_row = 0; first_row < ids.size(); first_row += block_size) {
     const MatrixView block =
         vectors.SliceRows(first_row, std::min(block_size, ids.size() - first_row));
