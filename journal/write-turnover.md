@@ -56,8 +56,21 @@ mostly stalls on prefetches and loads, so a gain must come from fewer bytes. Cel
 Before the first change, the serving thread started further queries while a helper thread searched on the same core, and many of them then timed out
 with most of their work done. The turnover has not been repeated with it.
 
-Not tried: choosing a row's candidate lists from a sample of its queries, keeping the routed queries for the next compaction, and skipping
-the empty third of each cell.
+These single runs of `compaction_benchmark` replace 10% of 1.5 million `tower` rows, whose build reads 212 lists at a recall of 0.909.
+
+| Choice of lists | `read-entries` and `assign`, CPU µs per vector | Lists | Recall | Upserted rows | With 30% replaced |
+| --- | --- | --- | --- | --- | --- |
+| Before | 8.7 and 27.6 | 221 | 0.908 | 0.914 | 135 µs in all, and 243 lists |
+| **Huge pages, gradual prefetches, one batch of rows and a smaller buffer** | 8.6 and 24.0 | 221 | 0.908 | 0.914 | |
+| A row uses at most 96 of its queries, instead of 256 | 8.7 and 24.0 | 224 | 0.908 | 0.915 | Trains new lists: 756 µs |
+| At most 48 | 8.9 and 19.3 | 234 | 0.911 | 0.907 | |
+| 24 of them choose the candidate lists, and all choose among those | 8.7 and 32.0 | 222 | 0.908 | 0.912 | |
+| Half of the logged queries, and half of the rows that estimate their ranges | 5.6 and 15.9 | 236 | 0.914 | 0.908 | Trains new lists: 713 µs |
+
+Only the second row was kept, which changes no list. Each sample that saves time costs reads, and a late compaction then exceeds the limit of 1.25 times
+the reads and costs a whole build. The second compaction of the turnover replaced 29%, so it probably did that.
+
+Not tried: postponing new training while compaction is behind, keeping the routed queries for the next compaction, and skipping the empty third of each cell.
 
 ## An index without writes
 
