@@ -55,6 +55,21 @@ The peers have one search effort for all queries, so the tail rule costs them a 
 For a mean of 0.90 alone, SPANN needs about 1,000 reads on `rec` and 700 on `sift`; single runs with 650 and
 800 reads on `sift` took 6.0 and 6.7 ms.
 
+## `tower`
+
+flashvec 0a3334a2 alternated with `benchmarks.peers.measure_scann` on an idle 32-core AMD EPYC VM, at k = 2,000. ScaNN's five indexes were tuned while builds loaded
+the machine, and their best settings timed again afterwards. The winner had leaves of 500 rows, AVQ 2.5, an anisotropic threshold and no SOAR.
+
+| Rows | System | Recall | CPU ms, three runs |
+| --- | --- | --- | --- |
+| 1M | flashvec | 0.909 | 1.15, 1.09, 1.19 |
+| | ScaNN, 311 leaves searched and 6,000 reordered, with the tail rule | 0.931 | 0.80, 1.00, 0.90 |
+| | ScaNN, 437 and 4,000, for the mean alone | 0.900 | 0.87, 0.85, 0.89 |
+| 10M, `--keep-mean` | flashvec | 0.909 | 1.67, 2.09, 1.89 |
+
+The goal of a fifth of ScaNN's time is missed at 1M, where flashvec takes 1.1 to 1.4 times as long. Its time includes the network and the copy of 1.5 MB from tmpfs, and is noisy: one run
+with k from 1,000 to 3,000 took 0.86 ms. At 10M, ScaNN's indexes were not built and tuned within 17 minutes beside flashvec's builds, so there is no comparison.
+
 ## ScaNN 1.4.2
 
 Twelve indexes were built with quantized centroids, and unless noted with 2 dimensions per block and int8

@@ -48,6 +48,30 @@ So a ramp now shrinks with the depth of the result and with the row's number of 
 I had expected the candidates to be the cause, since 0.4.0 took them from the queries' routes, and then the hard queries' own ramps. Both were wrong; the commits that
 tried them are reverted. Keeping the better of trained and untrained routing, the obvious safeguard, would never choose the untrained one.
 
+## Full builds
+
+The gate's mean lists at k = 1,000 / 3,000, and the MB for k uniform between them, from one build each.
+
+| | 0.4.0 | Before | Now |
+| --- | --- | --- | --- |
+| Preset, 10M | 35.5 / 81.0; 0.48 | 49.7 / 90.3; 0.58 | 43.8 / 92.8; **0.55** |
+| `tower`, 1M | | 123 / 240 | 124 / 242 |
+| `tower`, 10M; now with `--keep-mean` | | 248 / 462; 2.95 | 239 / 456; 2.88 when served |
+| A cosine two-tower model, 4M | 143 / 259 | | 132 / 243; 1.56 |
+
+The cosine lists have 8 KiB now. Those of 0.4.0 have at least that; their size was not recorded. Its build took 404 CPU µs per vector, against 571 now.
+
+**The change removes only a quarter of the regression.** The 10M build was then recalibrated with forced options. A recalibration draws other queries, so compare these rows only with each other.
+
+| Preset, 10M | Lists | Routing MB |
+| --- | --- | --- |
+| No redundancy penalty, which the pilot chooses here but not at 2M | 40.0 / 85.8 | 0.28 / 0.38 |
+| A penalty of 0.25 | 38.2 / 82.1 | 0.28 / 0.38 |
+| Of 0.5 | 37.4 / 86.3 | 0.28 / 0.37 |
+| Of 0.25, and 160 groups instead of 64 to 92 | 37.1 / 84.5 | 0.59 |
+
+The pilot tries only 0.5, and only at the largest k. Choosing among several strengths at all knots could save 2% to 4%, and was not built. Group routing is not the cause.
+
 ## What remains
 
 At an emulated 10M rows the chosen rule needs 32.0 / 76.0 lists for each query's own need, but 42.3 / 84.9 with the probe model. The worst queries lie next to the most popular
@@ -60,3 +84,5 @@ topic. Its lists fill their first 20 to 60 ranks and repeat each other, while 30
 | The query vector, which the product's anchors approximate | 43.3 | 74.9 |
 
 The first would change the stored model, and was not built.
+
+Other suspects, which only builds of 10M rows can test, are the limits on a row's effort and on a partition's room for copies. The 128-d preset, whose calibration failed on 40 nodes, was not examined.

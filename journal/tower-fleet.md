@@ -60,7 +60,7 @@ The [growth up to 100M](#serving) also predicts 8.8 MB there, against the goal o
 
 1. A store that survives a lost host. `restore-input` is not enough, because a lost output whose inputs were deleted repeats most earlier stages.
 2. Shorter tasks for the hottest partitions. They bound every trial at 30 to 90 s, however many workers there are.
-3. A faster `pin`. It compares 12,600 calibration queries with a million logged ones on one thread, for 100 to 170 s. It also keeps only that million for training.
+3. A faster `pin`. It compares 12,600 calibration queries with a million logged ones on one thread, for 100 to 170 s. It also keeps only that million for training. It now uses up to eight threads, which was not timed.
 4. Drives for four versions, or an explicit `--shard-overlap`. These disks hold one version of 1 billion rows, and a build uses a quarter of its drives.
 
 ## Serving

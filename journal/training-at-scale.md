@@ -124,7 +124,7 @@ The figures of 0.4.0 for `rec` and `text` are those of [joint-training.md](joint
 
 ### The tail rule
 
-**The preset reads more than with 0.4.0,** although the two figures come from different methods. Its mean recall at k = 1,000 is 0.927 and its 1st percentile 0.815,
+[read-ramps.md](read-ramps.md) continues this. **The preset reads more than with 0.4.0,** although the two figures come from different methods. Its mean recall at k = 1,000 is 0.927 and its 1st percentile 0.815,
 so the rule for the hardest 1% of the queries sets the count. The same holds for [`tower` at 40M](tower-fleet.md), which reads 5.9 MB. I tuned on the mean need, which hides that.
 The cause is not isolated. The suspects are the fitted cells, which favor the queries of the log, and the weight of a hard query. On the preset at an emulated 4M rows, trained biases change nothing
 (54.6 against 54.9), and steps of 0.6 lose (58.2).
@@ -138,7 +138,6 @@ The queries that the lists were trained on need about 28% fewer than unseen ones
 
 - Final choices in the last trials would fill the lists to 99% and save a fifth of the CPU; see [joint-training.md](joint-training.md#trained-biases).
 - Starting from the served version.
-- A cosine two-tower model was not built.
 - The result ramps ignore `--k-range`. An index for k up to 100 is trained for thousands of results, so a row at the edge of the data can lack copies.
 
 ## The rules in detail
