@@ -415,3 +415,7 @@ The larger history failed `exact answer` for 130,397 searches, and the fault was
 the run, but half of them differed from the reference's in a few rows. The served version had raw precise lists (566 MB). Its reference was built
 beside it, had a smaller share of the drives, and chose 12 bits (413 MB). The drive space is an input of a build, so the test now
 drops the served index before it builds the references.
+
+The second run, at 11bc58b3, had that change. Every answer matched its reference, and again no counted query failed in those 36 rounds. It still
+failed, with **one `deadline` violation** in about 600,000 searches: a plain gRPC call to a cut-off node got the library's own `DEADLINE_EXCEEDED`
+0.59 s late, as at 8ffabd8. No flashvec code runs on that path, and the cause is still not traced. There was no third run.
