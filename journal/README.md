@@ -131,6 +131,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [The load generator](load-generator.md)
 - [The first complete system](baseline.md)
 - [The figures of release 0.2.0](benchmarks-0.2.0.md)
+- [The figures of release 0.5.0](benchmarks-0.5.0.md)
 - [Comparisons with ScaNN, SPANN and RaBitQ-SSD](peers.md)
 - [The latency floor of the test cluster](network-floor.md)
 - [Up to 2 billion generated vectors on 40 nodes](fleet-runs.md)
