@@ -76,6 +76,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_requires_served_schema(record.requires_served_schema());
   spec.set_inherits_embedding_column(record.inherits_embedding_column());
   spec.set_inherits_id_column(record.inherits_id_column());
+  spec.set_inherits_attribute_columns(record.inherits_attribute_columns());
   spec.set_prefers_signed_ids(record.prefers_signed_ids());
   spec.set_base_revision(record.base_revision());
   spec.set_input_revision(record.input_revision());
