@@ -18,6 +18,7 @@
 #include "control/dependency_monitor.h"
 #include "control/drift/drift_monitor.h"
 #include "control/fleet/admin_service.h"
+#include "control/fleet/schema_service.h"
 #include "control/writes/fleet_write_logs.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/leader_scoped.h"
@@ -35,8 +36,9 @@ constexpr std::chrono::seconds kConnectivityCheckInterval(2);
 constexpr std::chrono::milliseconds kShutdownGracePeriod(200);
 // Every worker process has a connection.
 constexpr int kMaxConnectionCount = 50000;
-// A record has up to two more bytes for each attribute value than its request.
-constexpr int kMaxAppendRequestBytes = kMaxWriteRequestBytes + (1 << 20);
+// A list element has 10 bytes in a record and 8 in its request. Any other attribute value grows by
+// at most 3 bytes.
+constexpr int kMaxAppendRequestBytes = kMaxWriteRequestBytes / 8 * 10 + (1 << 20);
 
 absl::Status ValidateOptions(const ControllerOptions& options) {
   const BuildControlOptions& build = options.build;
@@ -65,6 +67,7 @@ class ElectedController final : public Controller {
         dependencies_(etcd_, *store_, options_.etcd_history_retention),
         admin_service_(CreateAdminService(
             fleet_, [this] { return dependencies_.GetWarnings(); }, *security_)),
+        schema_service_(CreateSchemaService(fleet_, *store_, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
         worker_service_(CreateWorkerService(builds_, *security_)),
         log_service_(CreateLogService(log_leader_, *security_)) {}
@@ -76,13 +79,14 @@ class ElectedController final : public Controller {
   }
 
   absl::Status StartListeningAndCampaigning() {
-    ASSIGN_OR_RETURN(server_,
-                     GrpcServer::Start({.address = options_.address,
-                                        .max_cluster_request_bytes = kMaxAppendRequestBytes,
-                                        .max_connection_count = kMaxConnectionCount},
-                                       *security_,
-                                       {admin_service_.get(), build_service_.get(),
-                                        worker_service_.get(), log_service_.get()}));
+    ASSIGN_OR_RETURN(
+        server_,
+        GrpcServer::Start({.address = options_.address,
+                           .max_cluster_request_bytes = kMaxAppendRequestBytes,
+                           .max_connection_count = kMaxConnectionCount},
+                          *security_,
+                          {admin_service_.get(), schema_service_.get(), build_service_.get(),
+                           worker_service_.get(), log_service_.get()}));
     campaign_thread_ = std::jthread([this](const std::stop_token& stop) { RunCampaigns(stop); });
     return absl::OkStatus();
   }
@@ -208,6 +212,7 @@ class ElectedController final : public Controller {
   LeaderScoped<BuildManager> builds_;
   LeaderScoped<LogLeader> log_leader_;
   const std::unique_ptr<grpc::Service> admin_service_;
+  const std::unique_ptr<grpc::Service> schema_service_;
   const std::unique_ptr<grpc::Service> build_service_;
   const std::unique_ptr<grpc::Service> worker_service_;
   const std::unique_ptr<grpc::Service> log_service_;

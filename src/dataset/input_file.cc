@@ -9,9 +9,22 @@
 
 namespace flashvec {
 
+std::string NormalizeLocalPath(std::string_view path) {
+  const std::filesystem::path absolute_path = std::filesystem::current_path() / path;
+  // The parent of a symbolic link is that of its target.
+  std::filesystem::path result;
+  for (const std::filesystem::path& component : absolute_path) {
+    result /= component;
+    if (component != "..") continue;
+    std::error_code error;  // The reader reports a path that cannot be resolved.
+    result = std::filesystem::weakly_canonical(result, error);
+    if (error) return absolute_path;
+  }
+  return result.lexically_normal();
+}
+
 InputFile MakeLocalFile(std::string_view path) {
-  return {std::make_shared<arrow::fs::LocalFileSystem>(),
-          (std::filesystem::current_path() / path).string()};
+  return {std::make_shared<arrow::fs::LocalFileSystem>(), NormalizeLocalPath(path)};
 }
 
 std::string GetFileIdentity(const std::string& path) {

@@ -17,6 +17,9 @@ struct InputFile {
   std::string path;
 };
 
+// Returns the absolute form of a local `path`, without the components "." and "..".
+std::string NormalizeLocalPath(std::string_view path);
+
 // `path` may be relative to the working directory.
 InputFile MakeLocalFile(std::string_view path);
 

@@ -106,6 +106,9 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   manifest.set_has_signed_ids(has_signed_ids);
   manifest.set_base_revision(history.spec().base_revision());
   manifest.set_has_explicit_ids(input.has_ids());
+  if (input.has_has_unused_id_column()) {
+    manifest.mutable_source()->set_has_unused_id_column(input.has_unused_id_column());
+  }
   RETURN_IF_ERROR(SetVerifiedLists(history, input, manifest));
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
   ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(),

@@ -18,6 +18,9 @@ pb::Snapshot DescribeStoredRows(const pb::Snapshot& input, BlobSpan segments,
   snapshot.set_dimension(input.dimension());
   snapshot.set_element_type(input.element_type());
   snapshot.set_has_ids(input.has_ids());
+  if (input.has_has_unused_id_column()) {
+    snapshot.set_has_unused_id_column(input.has_unused_id_column());
+  }
   pb::SnapshotFile* file = nullptr;
   for (const pb::Blob& segment : segments) {
     const pb::ObjectRef ref = reader.GetObjectRef(segment);

@@ -13,6 +13,7 @@
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
 #include "control/scheduling/stage_share.h"
+#include "dataset/input_file.h"
 #include "index/metric.h"
 #include "index/recall_promise.h"
 #include "util/status_macros.h"
@@ -43,17 +44,7 @@ struct VersionArguments {
 // Workers do not share this process's working directory.
 std::string ResolveLocation(const std::string& location) {
   if (location.empty() || location.find("://") != std::string::npos) return location;
-  // The parent of a symbolic link is that of its target.
-  std::filesystem::path path;
-  for (const std::filesystem::path& component : std::filesystem::absolute(location)) {
-    path /= component;
-    if (component != "..") continue;
-    std::error_code error;  // The worker reports a path that cannot be resolved.
-    std::filesystem::path parent = std::filesystem::weakly_canonical(path, error);
-    if (error) return std::filesystem::absolute(location);
-    path = std::move(parent);
-  }
-  return path.lexically_normal();
+  return NormalizeLocalPath(location);
 }
 
 // Prints the warnings from `first_index` on, and returns their total number.

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include <grpcpp/impl/service_type.h>
+
+#include "control/fleet/fleet_manager.h"
+#include "rpc/grpc/leader_scoped.h"
+#include "rpc/security.h"
+#include "storage/objects/object_store.h"
+
+namespace flashvec {
+
+// Implements pb::SchemaService, which needs Role::kQuery. The arguments must outlive the result.
+std::unique_ptr<grpc::Service> CreateSchemaService(const LeaderScoped<FleetManager>& fleet,
+                                                   ObjectStore& store, const Security& security);
+
+}  // namespace flashvec
