@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import http.client
 import json
+import re
 import socket
 import ssl
 import types
@@ -62,6 +63,7 @@ def server(start_module_cluster, tmp_path_factory):
     return types.SimpleNamespace(
         client=cluster.connect(),
         node=cluster.read_config("node0")["node"],
+        controller_address=cluster.read_config()["cluster"]["controllers"][0],
         certificate_path=certificate_path,
         tls_context=ssl.create_default_context(cafile=certificate_path),
     )
@@ -178,6 +180,28 @@ def test_invalid_requests_get_an_error(call, path, body, expected_status, expect
     status, error = call(path, body, TOKENS["write"])
     assert (status, error["is_retryable"]) == (expected_status, False), error
     assert expected_text in error["message"]
+
+
+def test_write_error_states_its_outcome(call):
+    status, error = call("items/delete", {"ids": [1, 1], "request_id": "a"}, TOKENS["write"])
+    assert (status, error["is_outcome_unknown"]) == (400, False)
+    status, error = call("items/delete", {"ids": [1], "timeout_us": 1}, TOKENS["write"])
+    assert (status, error["is_outcome_unknown"]) == (504, True)
+
+
+def test_no_refused_http2_request_has_status_200(server, tmp_path):
+    (tmp_path / "body").write_text('{"ids": [1]}')
+    # One connection exceeds the limit for calls without a token, and a controller has no HTTP API.
+    for address, expected_statuses in (
+        (server.node["grpc_address"], {"401", "429"}),
+        (server.controller_address, {"501"}),
+    ):
+        url = f"https://{address}/v1/indexes/items/delete"
+        options = ["--verbose", "--no-verify-peer", "--multiply=80", f"--data={tmp_path}/body"]
+        output = run_command("nghttp", *options, url, check=False).stdout
+        statuses = re.findall(r":status: (\d+)", output)
+        assert len(statuses) == 80
+        assert set(statuses) <= expected_statuses
 
 
 def test_timeout_is_retryable(call):

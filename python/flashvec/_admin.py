@@ -63,7 +63,14 @@ _UNSENT_PREFIXES = (
 def _make_unknown_outcome_error(cause: FlashvecError, recovery_hint: str) -> FlashvecError:
     prefix = "the outcome is unknown: "
     error_type = UnavailableError if isinstance(cause, UnavailableError) else FlashvecError
-    return error_type(f"{prefix}{str(cause).removeprefix(prefix)}; {recovery_hint}")
+    error = error_type(f"{prefix}{str(cause).removeprefix(prefix)}; {recovery_hint}")
+    error.is_retryable = error.is_outcome_unknown = True
+    return error
+
+
+def _generate_request_id() -> str:
+    """The format of GenerateRequestId in src/util/request_id.h."""
+    return f"fv-{int(time.time())}-{uuid.uuid4().hex}"
 
 
 def _format_retry_hint(request_id: str) -> str:
@@ -192,7 +199,7 @@ class AdminClient:
         min_k, max_k = (None, None) if k_range is None else k_range
         request = build_pb.StartBuildRequest(
             index=index,
-            request_id=request_id or uuid.uuid4().hex,
+            request_id=request_id or _generate_request_id(),
             inputs=map(_resolve_location, locations),
             metric=_METRICS[metric],
             ids_file=_resolve_location(ids),
@@ -250,7 +257,7 @@ class AdminClient:
         **options: Any,
     ) -> build_pb.BuildInfo:
         """Calls `start_build` with these arguments, and then `wait_for_build`."""
-        options["request_id"] = options.get("request_id") or uuid.uuid4().hex
+        options["request_id"] = options.get("request_id") or _generate_request_id()
         started_build = self.start_build(index, inputs, metric, **options)
         return self._follow_build(index, started_build.version, options["request_id"])
 
@@ -411,7 +418,7 @@ class AdminClient:
     ) -> build_pb.BuildInfo:
         request = build_pb.StartBuildRequest(
             index=index,
-            request_id=request_id or uuid.uuid4().hex,
+            request_id=request_id or _generate_request_id(),
             queries_file=_resolve_location(queries),
             **options,
         )
@@ -444,7 +451,7 @@ class AdminClient:
     def _change_index(
         self, method: str, request: Any, timeout: float = _REQUEST_TIMEOUT_SECONDS
     ) -> admin_pb.IndexInfo:
-        request.request_id = request.request_id or uuid.uuid4().hex
+        request.request_id = request.request_id or _generate_request_id()
         return self._send_change(f"AdminService/{method}", request, admin_pb.IndexInfo, timeout)
 
     def _send_change(

@@ -18,10 +18,14 @@ class FlashvecError(Exception):
 
     `is_retryable` says whether repeating the call unchanged, after a backoff, can succeed. A write
     or a command must then have the same `request_id`.
+
+    `is_outcome_unknown` says that a write or a command has failed but may take effect. The message
+    then names the `request_id` with which to repeat it.
     """
 
     code = "UNKNOWN"
     is_retryable = False
+    is_outcome_unknown = False
 
 
 class InvalidArgumentError(FlashvecError, ValueError):

@@ -55,6 +55,7 @@ class _Completion(ctypes.Structure):
         ("has_signed_ids", c_bool),
         ("is_below_target", c_bool),
         ("is_write", c_bool),
+        ("is_outcome_unknown", c_bool),
     )
 
 
@@ -118,6 +119,7 @@ def _convert_completion(completion: _Completion) -> Outcome:
         message = completion.error_message.decode(errors="replace")
         error = make_error(STATUS_CODES[completion.code], message)
         error.is_retryable = completion.is_retryable
+        error.is_outcome_unknown = completion.is_outcome_unknown
         return error
     if completion.is_write:
         return int(completion.revision)

@@ -18,7 +18,7 @@ add_library(flashvec_client_shared SHARED ${client_sources} ${messages}
   ../index/routing/home_table.cc
   ../rpc/address.cc ../rpc/native/connection.cc ../rpc/native/frame.cc
   ../rpc/native/rpc_channel.cc ../rpc/native/tcp_connector.cc ../rpc/native/tls_session.cc
-  ../rpc/security.cc ../util/hash.cc ../util/status.cc)
+  ../rpc/security.cc ../util/hash.cc ../util/request_id.cc ../util/status.cc)
 add_dependencies(flashvec_client_shared flashvec_proto)
 target_include_directories(flashvec_client_shared PRIVATE .. INTERFACE $<INSTALL_INTERFACE:include>)
 target_include_directories(flashvec_client_shared SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/proto)

@@ -21,6 +21,7 @@ struct CompletionQueue {
     // Of a write, only the error and the revision.
     SearchResult result;
     bool is_write = false;
+    bool is_outcome_unknown = false;
     // Only of a successful get.
     std::vector<uint8_t> found;
     std::vector<float> vectors;
@@ -75,6 +76,7 @@ struct Completion {
   bool has_signed_ids;
   bool is_below_target;
   bool is_write;
+  bool is_outcome_unknown;
 };
 
 extern "C" {
@@ -166,7 +168,8 @@ bool FlashvecStartWrite(ClientHandle* handle, WriteOperation operation, const ch
                                  .error_message = result.error_message,
                                  .is_retryable = result.is_retryable,
                                  .revision = result.revision},
-                      .is_write = true});
+                      .is_write = true,
+                      .is_outcome_unknown = result.is_outcome_unknown});
   };
   handle->client->WriteSerialized(operation, {request, request_size}, {vectors, component_count},
                                   push_result);
@@ -179,7 +182,8 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
   CompletionQueue& queue = **handle;
   const std::lock_guard lock(queue.mutex);
   if (queue.entries.empty()) return false;
-  const auto& [tag, result, is_write, found, vectors, dimension] = queue.entries.front();
+  const auto& [tag, result, is_write, is_outcome_unknown, found, vectors, dimension] =
+      queue.entries.front();
   *completion = {.tag = tag,
                  .code = static_cast<int64_t>(result.code),
                  .error_message = result.error_message.c_str(),
@@ -202,7 +206,8 @@ bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* com
                  .is_retryable = result.is_retryable,
                  .has_signed_ids = result.has_signed_ids,
                  .is_below_target = result.is_below_target,
-                 .is_write = is_write};
+                 .is_write = is_write,
+                 .is_outcome_unknown = is_outcome_unknown};
   return true;
 }
 

@@ -258,8 +258,6 @@ struct WriteBatch {
   std::chrono::microseconds timeout = kDefaultClientWriteTimeout;
 };
 
-// After kUnavailable, kDeadlineExceeded, kCancelled or kUnknown, the write may still take effect.
-// `error_message` then names the request id with which to repeat it.
 struct WriteResult {
   ErrorCode code = ErrorCode::kOk;
   std::string error_message;
@@ -269,6 +267,9 @@ struct WriteResult {
   uint64_t revision = 0;
   // Requests sent for this call, including retries.
   uint32_t attempt_count = 0;
+  // The call has failed, but may take effect. `code` is then kUnavailable, kDeadlineExceeded,
+  // kCancelled or kUnknown, and `error_message` names the request id with which to repeat it.
+  bool is_outcome_unknown = false;
 
   bool ok() const { return code == ErrorCode::kOk; }
 };

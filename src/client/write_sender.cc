@@ -15,9 +15,10 @@
 #include "client/request_size.h"
 #include "flashvec/internal/peer.pb.h"
 #include "rpc/native/rpc_channel.h"
+#include "rpc/outcome.h"
 #include "rpc/write_limits.h"
 #include "util/backoff.h"
-#include "util/random_id.h"
+#include "util/request_id.h"
 
 namespace flashvec {
 namespace {
@@ -47,12 +48,14 @@ bool HasRows(const v1::WriteRequest& request) {
 }
 
 // The refusal of one attempt does not keep an earlier one from taking effect.
-absl::Status CreateUnknownOutcomeError(const absl::Status& cause, const v1::WriteRequest& request) {
-  if (!HasRows(request)) return cause;
-  return {
-      IsTransient(cause) || absl::IsCancelled(cause) ? cause.code() : absl::StatusCode::kUnknown,
-      absl::StrFormat("the outcome of request_id '%s' is unknown: %s", request.request_id(),
-                      cause.message())};
+WriteResult CreateUnknownOutcomeResult(const absl::Status& cause, const v1::WriteRequest& request) {
+  if (!HasRows(request)) return CreateErrorResult<WriteResult>(cause);
+  auto result = CreateErrorResult<WriteResult>(
+      {MarkOutcomeUnknown(cause).code(),
+       absl::StrFormat("the outcome of request_id '%s' is unknown: %s", request.request_id(),
+                       cause.message())});
+  result.is_outcome_unknown = true;
+  return result;
 }
 
 absl::Status CreateCancelledError() { return absl::CancelledError("the client was destroyed"); }
@@ -77,9 +80,7 @@ void WriteSender::CancelWrites() {
 
 void WriteSender::SendWrite(WriteOperation operation, v1::WriteRequest request, TimePoint deadline,
                             ResultCallback on_result) {
-  if (request.request_id().empty()) {
-    request.set_request_id(absl::StrFormat("%016x%016x", GenerateRandomId(), GenerateRandomId()));
-  }
+  if (request.request_id().empty()) request.set_request_id(GenerateRequestId());
   asio::post(context_, [this, write = PendingWrite{operation, std::move(request), deadline},
                         on_result = std::move(on_result)]() mutable {
     absl::Status status =
@@ -116,8 +117,7 @@ std::vector<NodeIndex> WriteSender::ConnectToNodes() {
 
 Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
   absl::Cleanup report_cancellation = [&] {
-    on_result(CreateErrorResult<WriteResult>(
-        CreateUnknownOutcomeError(CreateCancelledError(), write.request)));
+    on_result(CreateUnknownOutcomeResult(CreateCancelledError(), write.request));
   };
   absl::Status status = co_await DispatchWrite(write);
   for (uint64_t retry_count = 0; IsTransient(status); ++retry_count) {
@@ -134,10 +134,8 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
   if (status.ok()) {
     routes_.RecordRevision(write.request.index(), write.revision);
   } else {
-    // Every node refuses an invalid request.
-    const bool is_definite = absl::IsInvalidArgument(status) || !write.has_unknown_outcome;
-    result = CreateErrorResult<WriteResult>(
-        is_definite ? status : CreateUnknownOutcomeError(status, write.request));
+    result = write.may_take_effect ? CreateUnknownOutcomeResult(status, write.request)
+                                   : CreateErrorResult<WriteResult>(status);
   }
   result.attempt_count = write.attempt_count;
   on_result(std::move(result));
@@ -174,7 +172,7 @@ Task<absl::Status> WriteSender::DispatchWrite(PendingWrite& write) {
     write.revision = response.revision();
   }
   write.attempt_count += call.attempt_count;
-  write.has_unknown_outcome |= call.has_unknown_outcome;
+  write.may_take_effect |= call.may_take_effect;
   co_return call.status;
 }
 

@@ -43,7 +43,7 @@ class WriteSender {
     v1::WriteRequest request;
     TimePoint deadline;
     uint32_t attempt_count = 0;
-    bool has_unknown_outcome = false;
+    bool may_take_effect = false;
     uint64_t revision = 0;
   };
 

@@ -211,6 +211,37 @@ TEST(WriteSenderTest, DistinguishesARefusalFromAnUnknownOutcome) {
   EXPECT_THAT(unsent_result.error_message, Not(HasSubstr("unknown")));
 }
 
+TEST(WriteSenderTest, AnInvalidRetryLeavesTheOutcomeUnknown) {
+  std::atomic<int> request_count = 0;
+  const FakeNode node = StartNode([&](const v1::WriteRequest&, ServerCall call) {
+    call.Fail(request_count++ == 0 ? absl::UnavailableError("the store timed out")
+                                   : absl::InvalidArgumentError("there is no such attribute"));
+  });
+  Client client({.addresses = {node.address()}});
+  EXPECT_TRUE(client.Upsert(kBatch).is_outcome_unknown);
+  const WriteResult result = client.Upsert(kBatch);
+  EXPECT_EQ(result.code, ErrorCode::kInvalidArgument);
+  EXPECT_FALSE(result.is_outcome_unknown);
+}
+
+TEST(WriteSenderTest, AnAcknowledgementThatIsReadAfterTheDeadlineIsNoRefusal) {
+  constexpr std::chrono::seconds kShortTimeout(1);
+  const FakeNode node = StartNode(Acknowledge);
+  Client client({.addresses = {node.address()}});
+  ASSERT_TRUE(client.Upsert(kBatch).ok());
+  std::promise<WriteResult> promise;
+  WriteBatch batch = kBatch;
+  batch.timeout = kShortTimeout;
+  // The first callback blocks the sender's thread while the second write is acknowledged.
+  client.WriteAsync(WriteOperation::kUpsert, kBatch,
+                    [&](const WriteResult&) { std::this_thread::sleep_for(2 * kShortTimeout); });
+  client.WriteAsync(WriteOperation::kUpsert, batch,
+                    [&](const WriteResult& result) { promise.set_value(result); });
+  const WriteResult result = promise.get_future().get();
+  EXPECT_TRUE(result.ok() || result.is_outcome_unknown || result.attempt_count == 0)
+      << result.error_message;
+}
+
 TEST(WriteSenderTest, PresentsTheWriteTokenOrElseTheToken) {
   const std::string query_token(kMinTokenBytes, 'q');
   const std::string write_token(kMinTokenBytes, 'w');

@@ -7,6 +7,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "rpc/outcome.h"
+
 namespace flashvec {
 namespace {
 
@@ -125,7 +127,7 @@ class Dispatcher::PendingCall {
 
   CallResult Finish(absl::Status status) const {
     return {std::move(status), answering_node_.value_or(0), static_cast<uint32_t>(attempts_.size()),
-            std::ranges::any_of(attempts_, &Attempt::has_unknown_outcome)};
+            std::ranges::any_of(attempts_, &Attempt::may_take_effect)};
   }
 
  private:
@@ -139,7 +141,7 @@ class Dispatcher::PendingCall {
     bool is_pending = true;
     bool has_connection_failed = false;
     bool has_unavailable_reply = false;
-    bool has_unknown_outcome = true;
+    bool may_take_effect = true;
   };
   struct Choice {
     Health health = Health::kHealthy;
@@ -265,8 +267,7 @@ class Dispatcher::PendingCall {
 
   void RecordReply(Attempt& attempt, const absl::StatusOr<std::string_view>& reply) {
     attempt.is_pending = false;
-    attempt.has_unknown_outcome =
-        absl::IsUnavailable(reply.status()) || absl::IsDeadlineExceeded(reply.status());
+    attempt.may_take_effect = reply.ok() || IsOutcomeUnknown(reply.status());
     if (answering_node_) return;
     reply_received_.Notify();
     Endpoint& endpoint = *attempt.endpoint;

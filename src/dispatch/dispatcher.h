@@ -59,8 +59,8 @@ struct CallResult {
   // The node that answered.
   NodeIndex node = 0;
   uint32_t attempt_count = 0;
-  // An attempt had no reply, or one of UNAVAILABLE or DEADLINE_EXCEEDED, so it may take effect.
-  bool has_unknown_outcome = false;
+  // Some attempt was not refused. That includes one whose answer came too late for `status`.
+  bool may_take_effect = false;
 };
 
 // Must outlive its calls. Confined to the thread of its loop.

@@ -8,6 +8,7 @@
 #include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_status.h"
 #include "rpc/grpc/leader_channel.h"
+#include "rpc/outcome.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -30,6 +31,7 @@ struct LogClient::AppendCall {
   size_t first_index = 0;
   // One for each finished attempt.
   std::vector<std::string> errors;
+  bool is_outcome_unknown = false;
 };
 
 struct LogClient::Attempt {
@@ -91,14 +93,16 @@ void LogClient::FinishAttempt(const std::shared_ptr<AppendCall>& call, Attempt& 
   if (IsRetriableOnAnotherController(status.error_code())) {
     call->errors.push_back(
         absl::StrCat(addresses_[attempt.controller_index], ": ", status.error_message()));
+    call->is_outcome_unknown |= !call->request.is_lookup() && MayHaveReachedLeader(status);
     return StartAttempt(call);
   }
   {
     const std::lock_guard lock(mutex_);
     leader_index_ = attempt.controller_index;
   }
-  if (!status.ok()) return call->on_done(FromGrpcStatus(status));
-  call->on_done(attempt.response.revision());
+  if (status.ok()) return call->on_done(attempt.response.revision());
+  const absl::Status error = FromGrpcStatus(status);
+  call->on_done(call->is_outcome_unknown ? MarkOutcomeUnknown(error) : error);
 }
 
 void LogClient::StopAppends() {

@@ -30,7 +30,8 @@ class LogClient {
       const std::vector<std::string>& controller_addresses, const Security& security);
   ~LogClient() { StopAppends(); }
 
-  // Tries each controller once, and then fails with UNAVAILABLE.
+  // Tries each controller once, and then fails with UNAVAILABLE. An error that follows an attempt
+  // without a result satisfies IsOutcomeUnknown.
   void StartAppend(pb::AppendRequest request, TimePoint deadline, AppendCallback on_done);
   // Fails the running appends and all later ones, and waits for their callbacks.
   void StopAppends();

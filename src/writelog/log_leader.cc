@@ -11,6 +11,7 @@
 #include "flashvec/internal/log_service.grpc.pb.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_status.h"
+#include "rpc/outcome.h"
 #include "util/status_macros.h"
 #include "writelog/write_record.h"
 
@@ -171,7 +172,7 @@ void LogLeader::ProcessLog(Log& log, bool may_append) {
   const absl::Status leadership =
       batch.empty() || has_lease ? absl::OkStatus() : ConfirmLeadership();
   for (size_t i = 0; i < batch.size(); ++i) {
-    batch[i].on_done(leadership.ok() ? results[i] : leadership);
+    batch[i].on_done(leadership.ok() ? results[i] : MarkOutcomeUnknown(leadership));
   }
   lock.lock();
   log.is_scheduled = false;
@@ -239,7 +240,7 @@ std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log,
   std::vector<pb::AppendRequest> requests;
   std::vector<size_t> positions;
   for (size_t i = 0; i < batch.size(); ++i) {
-    if (batch[i].request.version() <= dropped_version) continue;
+    if (!batch[i].request.is_lookup() && batch[i].request.version() <= dropped_version) continue;
     requests.push_back(std::move(batch[i].request));
     positions.push_back(i);
   }
@@ -248,7 +249,7 @@ std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log,
       requests, refusal.empty() ? absl::OkStatus() : absl::ResourceExhaustedError(refusal));
   for (size_t i = 0; i < positions.size(); ++i) {
     results[positions[i]] = revisions[i];
-    if (absl::IsUnavailable(revisions[i].status())) log.may_be_outdated = true;
+    if (IsOutcomeUnknown(revisions[i].status())) log.may_be_outdated = true;
   }
   return results;
 }

@@ -196,6 +196,25 @@ TEST_F(LogServiceTest, RefusesNewWritesWhileAFollowerIsFull) {
   EXPECT_TRUE(WaitUntil([&] { return AppendId(id).value_or(0) == id; }));
 }
 
+TEST_F(LogServiceTest, ARefusalAfterAnAttemptWithoutAResultIsAnUnknownOutcome) {
+  const auto old_catalog = std::make_shared<FakeCatalog>();
+  old_catalog->is_leader = false;
+  old_catalog->has_writes = true;
+  old_catalog->term = catalog_->term.load();
+  catalog_->dropped_version = 1;
+  EXPECT_THAT(AppendId(2), IsError(StatusCode::kNotFound, "does not exist"));
+  // The client asks the second controller first, which commits but cannot acknowledge.
+  first_.leader.Exchange(second_.leader.Exchange(
+      leaders_.emplace_back(std::make_shared<LogLeader>(store_, old_catalog))));
+  const auto client =
+      LogClient::Create({second_.server->address(), first_.server->address()}, *security_).value();
+  std::promise<absl::StatusOr<uint64_t>> result;
+  client->StartAppend(CreateDeleteCall(2, 2), Clock::now() + std::chrono::minutes(2),
+                      [&](const auto& revision) { result.set_value(revision); });
+  EXPECT_THAT(result.get_future().get(), IsError(StatusCode::kUnknown, "does not exist"));
+  EXPECT_EQ(StoredLog(store_, "items").ReadHead().value().end.revision, 2);
+}
+
 TEST_F(LogServiceTest, DelaysWritesWhileAFollowerIsBehind) {
   std::atomic<bool> is_blocked = false;
   Subscriber subscriber(follower_, 0, [&] { EXPECT_TRUE(WaitUntil([&] { return !is_blocked; })); });

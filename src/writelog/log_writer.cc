@@ -4,8 +4,10 @@
 #include <utility>
 
 #include <absl/strings/str_cat.h>
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "rpc/outcome.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -23,6 +25,8 @@ pb::LogSegment CreateSegmentAfter(LogPosition position, uint64_t term) {
 
 }  // namespace
 
+int64_t GetUnixSeconds() { return absl::ToUnixSeconds(absl::Now()); }
+
 absl::Status LogWriter::RefreshHead() {
   ASSIGN_OR_RETURN(const LogHead stored, log_.ReadHead());
   if (is_loaded_ && stored.end == head_) return absl::OkStatus();
@@ -33,7 +37,8 @@ absl::Status LogWriter::RefreshHead() {
   }
   head_ = stored.end;
   newest_segment_.clear();
-  ASSIGN_OR_RETURN(const uint64_t term, history_.LoadEntries(log_, head_.revision));
+  ASSIGN_OR_RETURN(const uint64_t term,
+                   history_.LoadEntries(log_, head_.revision, get_unix_seconds_()));
   if (term > term_) {
     return absl::UnavailableError(absl::StrCat("the write log of index ", log_.index(),
                                                " has a leader of the later term ", term));
@@ -57,6 +62,7 @@ absl::Status LogWriter::CommitSegment(pb::LogSegment& segment,
                                       std::span<const RequestEntry> entries) {
   history_.StoreEntries(entries, segment);
   EncodedSegment encoded = EncodeSegment(segment);
+  ++commit_attempt_count_;
   RETURN_IF_ERROR(log_.CreateSegment(head_.revision, encoded.bytes));
   head_ = encoded.end;
   newest_segment_ = std::move(encoded.bytes);
@@ -66,31 +72,38 @@ absl::Status LogWriter::CommitSegment(pb::LogSegment& segment,
 
 absl::Status LogWriter::CommitCalls(std::span<pb::AppendRequest> calls, const absl::Status& refusal,
                                     std::span<absl::StatusOr<uint64_t>> results) {
+  const int64_t unix_seconds = get_unix_seconds_();
+  history_.EraseExpiredEntries(unix_seconds);
+  const auto admit_call = [&](const pb::AppendRequest& call) -> absl::Status {
+    if (history_.FindEntry(call.id_hash()) != nullptr) return absl::OkStatus();
+    RETURN_IF_ERROR(history_.AdmitCall(call));
+    return call.is_lookup() ? absl::NotFoundError("no write has this request_id") : refusal;
+  };
   // A refusal states that the call has no effect, but an earlier attempt may have committed it.
-  if (!refusal.ok()) RETURN_IF_ERROR(RefreshHead());
+  if (!std::ranges::all_of(calls, &absl::Status::ok, admit_call)) RETURN_IF_ERROR(RefreshHead());
   pb::LogSegment segment = CreateSegmentAfter(head_, term_);
   std::vector<RequestEntry> entries;
   absl::flat_hash_map<uint64_t, size_t> entry_indices;
   std::vector<pb::WriteRecord*> record_sources;
   for (size_t i = 0; i < calls.size(); ++i) {
     pb::AppendRequest& call = calls[i];
-    const RequestEntry* entry = history_.FindEntry(call.id_hash());
-    if (entry == nullptr && !refusal.ok()) {
-      results[i] = refusal;
+    if (const absl::Status status = admit_call(call); !status.ok()) {
+      results[i] = status;
       continue;
     }
+    const RequestEntry* entry = history_.FindEntry(call.id_hash());
     if (entry == nullptr) {
       const auto [index, is_new] = entry_indices.try_emplace(call.id_hash(), entries.size());
       if (is_new) {
-        entries.push_back(
-            {head_.revision + entries.size() + 1, call.id_hash(), call.content_hash()});
+        entries.push_back({head_.revision + entries.size() + 1, call.id_hash(), call.content_hash(),
+                           call.encoding_hash(), unix_seconds});
         call.mutable_record()->set_revision(entries.back().revision);
         segment.add_records()->Swap(record_sources.emplace_back(call.mutable_record()));
       }
       entry = &entries[index->second];
     }
     results[i] = entry->revision;
-    if (entry->content_hash != call.content_hash()) {
+    if (!entry->HasContentsOf(call)) {
       results[i] = absl::InvalidArgumentError(
           absl::StrCat("request_id was already used for a write with other contents, at revision ",
                        entry->revision));
@@ -107,7 +120,9 @@ absl::Status LogWriter::CommitCalls(std::span<pb::AppendRequest> calls, const ab
 std::vector<absl::StatusOr<uint64_t>> LogWriter::AppendCalls(std::span<pb::AppendRequest> calls,
                                                              const absl::Status& refusal) {
   std::vector<absl::StatusOr<uint64_t>> results(calls.size());
-  const absl::Status status = CommitAtHead([&] { return CommitCalls(calls, refusal, results); });
+  const uint64_t earlier_attempt_count = commit_attempt_count_;
+  absl::Status status = CommitAtHead([&] { return CommitCalls(calls, refusal, results); });
+  if (commit_attempt_count_ > earlier_attempt_count) status = MarkOutcomeUnknown(status);
   if (!status.ok()) std::ranges::fill(results, status);
   return results;
 }
@@ -148,7 +163,8 @@ absl::Status TrimLog(const StoredLog& log, uint64_t revision) {
   }
   if (start.revision > head.start_revision) {
     RequestHistory history;
-    const absl::StatusOr<uint64_t> term = history.LoadEntries(log, start.revision);
+    const absl::StatusOr<uint64_t> term =
+        history.LoadEntries(log, start.revision, GetUnixSeconds());
     // Trimming is how a damaged segment leaves the log.
     if (absl::IsDataLoss(term.status())) {
       spdlog::warn("trimming discards request ids: {}", term.status().message());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -16,11 +17,15 @@
 
 namespace flashvec {
 
+int64_t GetUnixSeconds();
+
 // Returns UNAVAILABLE once it finds a segment of a higher term. Not thread-safe.
 class LogWriter {
  public:
   // Does no I/O.
-  LogWriter(StoredLog log, uint64_t term) : log_(std::move(log)), term_(term) {}
+  LogWriter(StoredLog log, uint64_t term,
+            std::function<int64_t()> get_unix_seconds = GetUnixSeconds)
+      : log_(std::move(log)), term_(term), get_unix_seconds_(std::move(get_unix_seconds)) {}
 
   // The highest revision that the writer has found committed.
   uint64_t head_revision() const { return head_.revision; }
@@ -30,7 +35,8 @@ class LogWriter {
 
   // Commits `calls` as one segment, and returns the revision of each. A repeated call gets that of
   // its first commit, or INVALID_ARGUMENT if its contents differ. If `refusal` is an error, every
-  // other call gets that. The records of `calls` are unspecified afterwards.
+  // other call gets that. An error after an attempt to commit satisfies IsOutcomeUnknown. The
+  // records of `calls` are unspecified afterwards.
   std::vector<absl::StatusOr<uint64_t>> AppendCalls(std::span<pb::AppendRequest> calls,
                                                     const absl::Status& refusal = {});
 
@@ -55,7 +61,9 @@ class LogWriter {
 
   const StoredLog log_;
   const uint64_t term_;
+  const std::function<int64_t()> get_unix_seconds_;
   LogPosition head_;
+  uint64_t commit_attempt_count_ = 0;
   // Whether `history_` is that of `head_`.
   bool is_loaded_ = false;
   bool has_checked_store_ = false;

@@ -95,6 +95,20 @@ TEST(StoredLogTest, RefusesAStoreThatIgnoresTheCondition) {
   EXPECT_THAT(AppendId(writer, 1), IsError(StatusCode::kFailedPrecondition, "If-None-Match"));
 }
 
+TEST(StoredLogTest, AnErrorAfterTheCreationOfASegmentIsAnUnknownOutcome) {
+  class FailingStore final : public MemoryStore {
+    absl::Status WriteIfAbsent(std::string_view key, std::string_view bytes) override {
+      RETURN_IF_ERROR(MemoryStore::WriteIfAbsent(key, bytes));
+      return key.starts_with("log/items/segments") ? absl::PermissionDeniedError("no response")
+                                                   : absl::OkStatus();
+    }
+  } store;
+  CreateLogOfIds(store, 0);
+  LogWriter writer({store, "items"}, 1);
+  EXPECT_THAT(AppendId(writer, 1), IsError(StatusCode::kUnknown, "no response"));
+  EXPECT_EQ(AppendId(writer, 1).value(), 1);
+}
+
 class LogWriterTest : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -171,7 +185,7 @@ TEST_F(LogWriterTest, ReadsAcrossAnAdvancedRevision) {
 
 TEST_F(LogWriterTest, ANewLeaderLoadsTheLatestRequestsFromFewSegments) {
   uint64_t last_id = 6;
-  while (last_id < kRequestHistoryCapacity * 2 - 1000) {
+  while (last_id < kMinRequestHistorySize * 2 - 1000) {
     std::vector<pb::AppendRequest> calls(77);
     for (pb::AppendRequest& call : calls) {
       ++last_id;
@@ -181,7 +195,7 @@ TEST_F(LogWriterTest, ANewLeaderLoadsTheLatestRequestsFromFewSegments) {
   }
   const uint64_t request_count = store_.request_count();
   LogWriter next_writer(log_, 3);
-  for (uint64_t id = last_id; id > last_id - kRequestHistoryCapacity; --id) {
+  for (uint64_t id = last_id; id > last_id - kMinRequestHistorySize; --id) {
     ASSERT_EQ(AppendId(next_writer, id).value(), id);
   }
   EXPECT_LE(store_.request_count() - request_count, 3 * 20);

@@ -4,6 +4,9 @@
 #include <bit>
 #include <utility>
 
+#include <absl/strings/str_format.h>
+
+#include "util/request_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -26,25 +29,46 @@ absl::StatusOr<Segment> ReadCoveringSegment(const StoredLog& log, uint64_t revis
   return status;
 }
 
+RequestEntry ReadEntry(const pb::RequestEntries& requests, int index) {
+  return {requests.revisions(index), requests.id_hashes(index), requests.content_hashes(index),
+          index < requests.encoding_hashes_size() ? requests.encoding_hashes(index) : 0,
+          index < requests.unix_seconds_size() ? requests.unix_seconds(index) : 0};
+}
+
+bool IsExpired(const RequestEntry& entry, size_t later_entry_count, int64_t unix_seconds) {
+  return later_entry_count >= kMinRequestHistorySize &&
+         entry.unix_seconds < unix_seconds - kRequestIdRetention.count();
+}
+
 }  // namespace
 
-absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint64_t revision) {
+bool RequestEntry::HasContentsOf(const pb::AppendRequest& call) const {
+  return (encoding_hash != 0 && encoding_hash == call.encoding_hash()) ||
+         (!call.is_lookup() && content_hash == call.content_hash());
+}
+
+absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint64_t revision,
+                                                     int64_t unix_seconds) {
   entries_.clear();
   entries_by_id_.clear();
+  forgotten_unix_seconds_ = 0;
   uint64_t term = 0;
   do {
     ASSIGN_OR_RETURN(const Segment segment, ReadCoveringSegment(log, revision));
     term = std::max(term, segment.message.term());
     const pb::RequestEntries& requests = segment.message.requests();
-    for (int i = requests.revisions_size() - 1; i >= 0 && entries_.size() < kRequestHistoryCapacity;
-         --i) {
-      if (requests.revisions(i) > revision) continue;
-      entries_.push_front(
-          {requests.revisions(i), requests.id_hashes(i), requests.content_hashes(i)});
-      entries_by_id_.try_emplace(requests.id_hashes(i), &entries_.front());
+    forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, requests.forgotten_unix_seconds());
+    for (int i = requests.revisions_size() - 1; i >= 0; --i) {
+      const RequestEntry entry = ReadEntry(requests, i);
+      if (entry.revision > revision) continue;
+      if (IsExpired(entry, entries_.size(), unix_seconds)) {
+        forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, entry.unix_seconds);
+        return term;
+      }
+      entries_by_id_.try_emplace(entry.id_hash, &entries_.emplace_front(entry));
     }
     revision = segment.message.records().empty() ? 0 : segment.message.requests_after_revision();
-  } while (revision > 0 && entries_.size() < kRequestHistoryCapacity);
+  } while (revision > 0);
   return term;
 }
 
@@ -53,12 +77,25 @@ const RequestEntry* RequestHistory::FindEntry(uint64_t id_hash) const {
   return entry == entries_by_id_.end() ? nullptr : entry->second;
 }
 
+absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call) const {
+  RETURN_IF_ERROR(CheckRequestIdAge(call.id_unix_seconds(), forgotten_unix_seconds_));
+  if (entries_.size() < kMaxRequestHistorySize) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "index %s has had %d write calls in %d s, which is the limit; send more rows in each call",
+      call.index(), entries_.size(), kRequestIdRetention.count()));
+}
+
 void RequestHistory::AddEntry(const RequestEntry& entry) {
   entries_by_id_[entry.id_hash] = &entries_.emplace_back(entry);
-  if (entries_.size() <= kRequestHistoryCapacity) return;
-  const uint64_t oldest_id = entries_.front().id_hash;
-  if (FindEntry(oldest_id) == &entries_.front()) entries_by_id_.erase(oldest_id);
-  entries_.pop_front();
+}
+
+void RequestHistory::EraseExpiredEntries(int64_t unix_seconds) {
+  while (!entries_.empty() && IsExpired(entries_.front(), entries_.size() - 1, unix_seconds)) {
+    const RequestEntry& oldest = entries_.front();
+    forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, oldest.unix_seconds);
+    if (FindEntry(oldest.id_hash) == &oldest) entries_by_id_.erase(oldest.id_hash);
+    entries_.pop_front();
+  }
 }
 
 void RequestHistory::StoreEntries(std::span<const RequestEntry> new_entries,
@@ -67,13 +104,17 @@ void RequestHistory::StoreEntries(std::span<const RequestEntry> new_entries,
     const uint64_t last = segment.records().rbegin()->revision();
     // The revision of the segment that has the most trailing zero bits.
     const uint64_t aligned = last & ~(std::bit_floor(last ^ segment.previous_revision()) - 1);
-    segment.set_requests_after_revision(aligned & (aligned - 1));
+    const uint64_t span = std::min<uint64_t>(aligned & -aligned, kMinRequestHistorySize);
+    segment.set_requests_after_revision(std::min(aligned - span, segment.previous_revision()));
   }
   pb::RequestEntries& requests = *segment.mutable_requests();
+  requests.set_forgotten_unix_seconds(forgotten_unix_seconds_);
   const auto store_entry = [&](const RequestEntry& entry) {
     requests.add_revisions(entry.revision);
     requests.add_id_hashes(entry.id_hash);
     requests.add_content_hashes(entry.content_hash);
+    requests.add_encoding_hashes(entry.encoding_hash);
+    requests.add_unix_seconds(entry.unix_seconds);
   };
   std::for_each(std::ranges::upper_bound(entries_, segment.requests_after_revision(), {},
                                          &RequestEntry::revision),

@@ -1,8 +1,10 @@
-// The latest calls of one log, by which a repetition is recognized.
+// The latest calls of one log, by which a repetition is recognized: those of the last
+// kRequestIdRetention, and at least kMinRequestHistorySize.
 //
 // Segments store them like the nodes of a Fenwick tree: one that reaches a multiple of 2^n has the
-// calls of the last 2^n revisions. A call is then stored about 10 times, and a new leader reads at
-// most 19 segments instead of every recent one.
+// calls of the last 2^n revisions, up to kMinRequestHistorySize. A call is then stored about 10
+// times, and a new leader reads 19 segments, and one for each further kMinRequestHistorySize calls,
+// instead of every recent one.
 #pragma once
 
 #include <cstddef>
@@ -13,19 +15,28 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
+#include "flashvec/internal/log_service.pb.h"
 #include "writelog/stored_log.h"
 
 namespace flashvec {
 
-inline constexpr size_t kRequestHistoryCapacity = size_t{1} << 18;
+inline constexpr size_t kMinRequestHistorySize = size_t{1} << 18;
+// An entry takes about 70 bytes.
+inline constexpr size_t kMaxRequestHistorySize = size_t{1} << 24;
 
+// See pb::RequestEntries.
 struct RequestEntry {
+  // Whether `call`, which has the same id, repeats the call of this entry.
+  bool HasContentsOf(const pb::AppendRequest& call) const;
+
   uint64_t revision = 0;
   uint64_t id_hash = 0;
   uint64_t content_hash = 0;
+  uint64_t encoding_hash = 0;
+  int64_t unix_seconds = 0;
 };
 
-// Not thread-safe.
+// Not thread-safe. Each `unix_seconds` is the current time.
 class RequestHistory {
  public:
   RequestHistory() = default;
@@ -33,11 +44,16 @@ class RequestHistory {
 
   // Replaces the entries with the calls up to `revision`, which is the end of a segment, and
   // returns that segment's term. After an error, the latest of those calls may be present.
-  absl::StatusOr<uint64_t> LoadEntries(const StoredLog& log, uint64_t revision);
+  absl::StatusOr<uint64_t> LoadEntries(const StoredLog& log, uint64_t revision,
+                                       int64_t unix_seconds);
 
   // Returns null for an unknown id.
   const RequestEntry* FindEntry(uint64_t id_hash) const;
+  // For a call with an unknown id. Returns FAILED_PRECONDITION if that id may have been forgotten,
+  // and RESOURCE_EXHAUSTED if it cannot be remembered.
+  absl::Status AdmitCall(const pb::AppendRequest& call) const;
   void AddEntry(const RequestEntry& entry);
+  void EraseExpiredEntries(int64_t unix_seconds);
 
   // Sets the request fields of `segment`, whose own calls are `new_entries`.
   void StoreEntries(std::span<const RequestEntry> new_entries, pb::LogSegment& segment) const;
@@ -46,6 +62,8 @@ class RequestHistory {
   // By ascending revision.
   std::deque<RequestEntry> entries_;
   absl::flat_hash_map<uint64_t, const RequestEntry*> entries_by_id_;
+  // The latest time of an erased entry.
+  int64_t forgotten_unix_seconds_ = 0;
 };
 
 }  // namespace flashvec

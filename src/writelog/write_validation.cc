@@ -23,6 +23,7 @@
 #include "util/status.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
+#include "writelog/request_identity.h"
 
 namespace flashvec {
 namespace {
@@ -182,11 +183,6 @@ absl::Status CheckFieldsOfKind(pb::WriteKind kind, const v1::WriteRequest& reque
   return absl::OkStatus();
 }
 
-template <typename T>
-uint64_t HashValues(const google::protobuf::RepeatedField<T>& values, uint64_t seed) {
-  return HashBytes({reinterpret_cast<const char*>(values.data()), values.size() * sizeof(T)}, seed);
-}
-
 // Covers the values that the call sets. It is independent of how a client encoded and ordered the
 // attributes, and of the attributes that only the served version names.
 uint64_t HashContents(const pb::WriteRecord& record, const v1::WriteRequest& request) {
@@ -200,7 +196,7 @@ uint64_t HashContents(const pb::WriteRecord& record, const v1::WriteRequest& req
     const auto& names = record.attribute_names();
     hash += column_hashes[std::ranges::find(names, values.name()) - names.begin()];
   }
-  return HashValues(record.vectors(), HashValues(request.ids(), hash));
+  return HashArray(record.vectors(), HashArray(request.ids(), hash));
 }
 
 }  // namespace

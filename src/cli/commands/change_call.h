@@ -9,7 +9,7 @@
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
-#include "util/random_id.h"
+#include "util/request_id.h"
 
 namespace flashvec {
 
@@ -34,7 +34,7 @@ absl::StatusOr<Response> SendChange(const ClusterConnection& cluster,
                                     Request& request, LeaderCallOptions options = {}) {
   std::string recovery_hint = "repeat the command";
   if constexpr (requires { request.request_id(); }) {
-    if (request.request_id().empty()) request.set_request_id(absl::StrCat(GenerateRandomId()));
+    if (request.request_id().empty()) request.set_request_id(GenerateRequestId());
     recovery_hint = FormatRetryHint(request.request_id());
   }
   options.is_change = true;

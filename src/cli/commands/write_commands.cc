@@ -12,7 +12,7 @@
 #include "bench/row_writer.h"
 #include "cli/commands/id_arguments.h"
 #include "cli/commands/write_arguments.h"
-#include "util/random_id.h"
+#include "util/request_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -76,12 +76,6 @@ void InstallInterruptHandler() {
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
 }
 
-bool MayTakeEffect(const WriteResult& result) {
-  using enum ErrorCode;
-  return result.attempt_count > 0 && (result.code == kUnavailable ||
-                                      result.code == kDeadlineExceeded || result.code == kUnknown);
-}
-
 PendingCall StartCall(Client& client, WriteOperation operation, const WriteArguments& arguments,
                       const RowSource& source, uint64_t first_row, const VectorBatch& rows) {
   const std::string request_id =
@@ -101,7 +95,7 @@ PendingCall StartCall(Client& client, WriteOperation operation, const WriteArgum
 void FinishCall(PendingCall& call, uint64_t total_row_count, WriteProgress& progress) {
   const WriteResult result = call.result.get();
   if (!result.ok()) {
-    if (MayTakeEffect(result)) progress.unknown_rows.push_back(call.rows);
+    if (result.is_outcome_unknown) progress.unknown_rows.push_back(call.rows);
     const std::string context =
         call.rows.begin == 0
             ? ""
@@ -184,7 +178,7 @@ absl::StatusOr<CommandResult> WriteRows(const ClusterConnection& cluster, WriteO
     return absl::InvalidArgumentError(
         absl::StrFormat("--request-id exceeds %d bytes", kMaxRequestIdBytes));
   }
-  if (arguments.request_id.empty()) arguments.request_id = absl::StrCat(GenerateRandomId());
+  if (arguments.request_id.empty()) arguments.request_id = GenerateRequestId();
   ASSIGN_OR_RETURN(const auto client, CreateWriteClient(cluster));
   InstallInterruptHandler();
   const WriteProgress progress = SendCalls(*client, operation, arguments, source);

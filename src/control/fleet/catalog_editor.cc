@@ -223,7 +223,8 @@ absl::StatusOr<IndexEntry> CatalogEditor::WriteIndex(const IndexEntry& entry,
                                                      pb::IndexRecord record) {
   const std::string key = GetIndexKey(record.name());
   EtcdTransaction transaction;
-  RETURN_IF_ERROR(evicted_requests_.AddWrites(*entry, record, transaction));
+  RETURN_IF_ERROR(evicted_requests_.AddWrites(record.name(), entry->request_log(),
+                                              record.request_log(), transaction));
   ASSIGN_OR_RETURN(IndexEntry result,
                    WriteRecord(key, entry, std::move(record), std::move(transaction)));
   if (result.record != entry.record) MergeIntoReplica({.indexes = {{result->name(), result}}});
@@ -232,6 +233,8 @@ absl::StatusOr<IndexEntry> CatalogEditor::WriteIndex(const IndexEntry& entry,
 
 absl::Status CatalogEditor::WriteCluster(const CatalogEntry<pb::ClusterRecord>& entry,
                                          pb::ClusterRecord record, EtcdTransaction conditions) {
+  RETURN_IF_ERROR(
+      evicted_requests_.AddWrites("", entry->request_log(), record.request_log(), conditions));
   ASSIGN_OR_RETURN(const auto result,
                    WriteRecord(kClusterKey, entry, std::move(record), std::move(conditions)));
   MergeIntoReplica({.cluster = result});
@@ -267,8 +270,21 @@ absl::Status CatalogEditor::EditCluster(absl::FunctionRef<absl::Status(pb::Clust
 
 absl::StatusOr<bool> CatalogEditor::IsRequestRecorded(const pb::IndexRecord& index,
                                                       const RequestKey& request) {
-  ASSIGN_OR_RETURN(const bool is_recorded, request.IsRecorded(index.request_log()));
-  return is_recorded ? true : evicted_requests_.Contains(index, request);
+  return evicted_requests_.IsRecorded(index.name(), index.request_log(), request);
+}
+
+absl::StatusOr<bool> CatalogEditor::IsRequestRecorded(const pb::ClusterRecord& cluster,
+                                                      const RequestKey& request) {
+  return evicted_requests_.IsRecorded("", cluster.request_log(), request);
+}
+
+absl::Status CatalogEditor::EditClusterOnce(
+    const RequestKey& request, absl::FunctionRef<absl::Status(pb::ClusterRecord&)> edit) {
+  return EditCluster([&](pb::ClusterRecord& record) -> absl::Status {
+    ASSIGN_OR_RETURN(const bool is_recorded, IsRequestRecorded(record, request));
+    if (is_recorded) return absl::OkStatus();
+    return request.ExecuteOnce(record, [&] { return edit(record); });
+  });
 }
 
 absl::StatusOr<IndexEntry> CatalogEditor::EditIndexOnce(std::string_view name,

@@ -76,9 +76,14 @@ class CatalogEditor {
                                        bool may_create = false);
   absl::Status EditCluster(absl::FunctionRef<absl::Status(pb::ClusterRecord&)> edit);
 
-  // RequestKey::IsRecorded, also for the requests that the log of `index` has lately evicted.
+  // See EvictedRequests::IsRecorded.
   absl::StatusOr<bool> IsRequestRecorded(const pb::IndexRecord& index, const RequestKey& request);
-  // Like EditIndex, but skips `edit` if `request` has edited the index before.
+  absl::StatusOr<bool> IsRequestRecorded(const pb::ClusterRecord& cluster,
+                                         const RequestKey& request);
+  // Like EditCluster and EditIndex, but these skip `edit` if `request` has edited the record
+  // before.
+  absl::Status EditClusterOnce(const RequestKey& request,
+                               absl::FunctionRef<absl::Status(pb::ClusterRecord&)> edit);
   absl::StatusOr<IndexEntry> EditIndexOnce(std::string_view name, const RequestKey& request,
                                            IndexEdit edit);
 

@@ -1,11 +1,13 @@
-// Keeps the entries that a full request log evicts for as long as a client may retry them, however
-// many requests follow. Each is one etcd key, which expires with a lease:
+// Keeps the entries that a full request log evicts for kRequestIdRetention, however many requests
+// follow. Each is one etcd key, which expires with a lease:
 //
 //   requests/INDEX/ID_HASH  pb::RequestLog with that entry
+//
+// INDEX is empty for the log of the cluster record.
 #pragma once
 
-#include <chrono>
 #include <mutex>
+#include <string_view>
 
 #include <absl/status/statusor.h>
 
@@ -17,17 +19,17 @@ namespace flashvec {
 // Thread-safe.
 class EvictedRequests {
  public:
-  static constexpr std::chrono::minutes kRetention{10};
-
   // `etcd` must outlive the object.
   explicit EvictedRequests(EtcdClient& etcd) : etcd_(etcd) {}
 
-  // Adds the entries that `old_index` has and `index` lacks to the transaction that writes `index`.
-  absl::Status AddWrites(const pb::IndexRecord& old_index, const pb::IndexRecord& index,
-                         EtcdTransaction& transaction);
+  // Adds the entries that `old_log` has and `log` lacks to the transaction that writes `log`.
+  absl::Status AddWrites(std::string_view index, const pb::RequestLog& old_log,
+                         const pb::RequestLog& log, EtcdTransaction& transaction);
 
-  // Like RequestKey::IsRecorded. Must be called after `index` was read.
-  absl::StatusOr<bool> Contains(const pb::IndexRecord& index, const RequestKey& request);
+  // Like RequestKey::IsRecorded, also for the evicted entries. Returns FAILED_PRECONDITION for an
+  // id that may have expired. Must be called after `log` was read.
+  absl::StatusOr<bool> IsRecorded(std::string_view index, const pb::RequestLog& log,
+                                  const RequestKey& request);
 
  private:
   absl::StatusOr<EtcdLeaseId> GetLease();

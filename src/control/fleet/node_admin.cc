@@ -124,14 +124,12 @@ absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe,
 // Gives the member's vote to the running process of `node`.
 absl::Status ReplaceMemberProcess(CatalogLeader& leader, const pb::NodeRecord& node,
                                   const RequestKey& key) {
-  RETURN_IF_ERROR(leader.editor().EditCluster([&](pb::ClusterRecord& cluster) {
-    return key.ExecuteOnce(cluster, [&] {
-      if (IsListedAsMember(cluster, node.id())) {
-        (*cluster.mutable_node_processes())[node.id()] = DescribeProcess(node);
-        AwaitNonvoterLeases(cluster);
-      }
-      return absl::OkStatus();
-    });
+  RETURN_IF_ERROR(leader.editor().EditClusterOnce(key, [&](pb::ClusterRecord& cluster) {
+    if (IsListedAsMember(cluster, node.id())) {
+      (*cluster.mutable_node_processes())[node.id()] = DescribeProcess(node);
+      AwaitNonvoterLeases(cluster);
+    }
+    return absl::OkStatus();
   }));
   return leader.StoreClusterRecord();
 }
@@ -161,17 +159,16 @@ absl::StatusOr<v1::NodeInfo> SetNodeDraining(CatalogLeader& leader,
   if (catalog.FindNode(node_id) == nullptr) return CreateMissingNodeError(node_id);
   const CatalogEntry<pb::NodeRecord> node = catalog.nodes.at(node_id);
   const RequestKey key(request);
-  ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(catalog.cluster->request_log()));
+  ASSIGN_OR_RETURN(const bool is_repeated,
+                   leader.editor().IsRequestRecorded(*catalog.cluster, key));
   if (!is_repeated) {
     if (!request.cancel()) RETURN_IF_ERROR(CheckReplicasCanMove(catalog, node_id));
     RETURN_IF_ERROR(leader.ProbeMembers().status());
   }
-  RETURN_IF_ERROR(leader.editor().EditCluster([&](pb::ClusterRecord& cluster) {
-    return key.ExecuteOnce(cluster, [&] {
-      EraseNode(*cluster.mutable_draining_nodes(), node_id);
-      if (!request.cancel()) cluster.add_draining_nodes(node_id);
-      return absl::OkStatus();
-    });
+  RETURN_IF_ERROR(leader.editor().EditClusterOnce(key, [&](pb::ClusterRecord& cluster) {
+    EraseNode(*cluster.mutable_draining_nodes(), node_id);
+    if (!request.cancel()) cluster.add_draining_nodes(node_id);
+    return absl::OkStatus();
   }));
   RETURN_IF_ERROR(leader.AcknowledgeChanges());
   ASSIGN_OR_RETURN(catalog, leader.editor().Read());
@@ -202,7 +199,8 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   }
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
   const RequestKey key(request);
-  ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(catalog.cluster->request_log()));
+  ASSIGN_OR_RETURN(const bool is_repeated,
+                   leader.editor().IsRequestRecorded(*catalog.cluster, key));
   if (!is_repeated && !IsNodeKnown(catalog, node_id)) {
     const std::lock_guard lock(lost_members.mutex);
     if (!lost_members.node_ids.contains(node_id)) return CreateMissingNodeError(node_id);
@@ -225,9 +223,8 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   ASSIGN_OR_RETURN(const Catalog current_catalog, editor.Read());
   const absl::Status stop_status =
       request.force() ? absl::OkStatus() : CheckMemberHasStopped(leader, current_catalog, node_id);
-  RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
-    return key.ExecuteOnce(cluster,
-                           [&] { return EraseMember(node_id, probe, stop_status, cluster); });
+  RETURN_IF_ERROR(editor.EditClusterOnce(key, [&](pb::ClusterRecord& cluster) {
+    return EraseMember(node_id, probe, stop_status, cluster);
   }));
   RETURN_IF_ERROR(EraseReplicas(editor, catalog, node_id));
   RETURN_IF_ERROR(editor.Commit(CreateNodeDeletion(node_id)).status());

@@ -38,7 +38,7 @@ absl::StatusOr<bool> RequestKey::IsRecorded(const pb::RequestLog& log) const {
 }
 
 void RequestKey::AppendToLog(pb::RequestLog& log) const {
-  pb::RequestLog::Entries& entries = (*log.mutable_entries())[type_name_ + command_suffix_];
+  pb::RequestLog::Entries& entries = (*log.mutable_entries())[GetCommandName()];
   if (entries.id_hashes_size() >= kRequestLogCapacity) {
     entries.mutable_id_hashes()->erase(entries.id_hashes().begin());
     entries.mutable_request_hashes()->erase(entries.request_hashes().begin());

@@ -35,6 +35,8 @@ class RequestKey {
 
   const std::string& type_name() const { return type_name_; }
   const std::string& request_id() const { return request_id_; }
+  // The key of pb::RequestLog::entries.
+  std::string GetCommandName() const { return type_name_ + command_suffix_; }
 
   // Returns INVALID_ARGUMENT if the id is too long, or if `log` has it for another request.
   absl::StatusOr<bool> IsRecorded(const pb::RequestLog& log) const;

@@ -61,6 +61,9 @@ struct Stream {
   StreamId id = 0;
   TimePoint deadline;
   RoleSet roles;
+  // Any other request gets its errors as an HTTP status, which is always 200 in gRPC.
+  bool is_grpc = false;
+  bool is_head_request = false;
   bool is_public = false;
   // Only these two kinds of call take more than one request.
   bool is_reflection = false;
@@ -245,7 +248,7 @@ class GrpcSession final : public HttpSession {
 
   bool IsHttpCall(StreamId id) const {
     const auto entry = streams_.find(id);
-    return entry != streams_.end() && entry->second.http_call != nullptr;
+    return entry != streams_.end() && !entry->second.is_grpc;
   }
 
   void OnHeader(const nghttp2_frame& frame, std::string_view name, std::string_view value) {
@@ -274,7 +277,10 @@ class GrpcSession final : public HttpSession {
     const StreamId id = frame.hd.stream_id;
     if (IsRequestHeaders(frame)) {
       Stream& stream = streams_[id] = {.id = id, .deadline = headers_.deadline};
-      if (const absl::Status status = AcceptCall(stream); !status.ok()) FinishCall(stream, status);
+      stream.is_grpc = headers_.is_grpc;
+      stream.is_head_request = headers_.method == "HEAD";
+      const absl::Status status = stream.is_grpc ? AcceptGrpcCall(stream) : StartHttpCall(stream);
+      if (!status.ok()) FinishCall(stream, status);
     }
     Stream* stream = IsEndOfStream(frame) ? FindRunningStream(id) : nullptr;
     if (stream == nullptr) return;
@@ -313,9 +319,8 @@ class GrpcSession final : public HttpSession {
     connection_.CancelCall(id);
   }
 
-  // Runs before any byte of the request is buffered.
-  absl::Status AcceptCall(Stream& stream) {
-    if (!headers_.is_grpc && shared_->options.http_api) return StartHttpCall(stream);
+  // These two run before any byte of the request is buffered.
+  absl::Status AcceptGrpcCall(Stream& stream) {
     const std::string& path = headers_.path;
     if (!std::ranges::all_of(path, absl::ascii_isgraph)) {
       return absl::UnimplementedError("the method's path is not printable ASCII");
@@ -353,23 +358,13 @@ class GrpcSession final : public HttpSession {
   }
 
   absl::Status StartHttpCall(Stream& stream) {
+    if (!shared_->options.http_api) return absl::UnimplementedError("this port serves only gRPC");
     const std::string_view token = ParseBearerToken(headers_.authorization);
     const absl::StatusOr<RoleSet> roles = connection_.Authenticate(token);
     // The client's flow control can hold back the body of a response.
     if (!roles.ok()) RETURN_IF_ERROR(AdmitPublicCall(stream));
-    const auto send_response = [this, &stream,
-                                has_body = headers_.method != "HEAD"](HttpResponse response) {
-      const std::string status = absl::StrCat(response.status);
-      const std::string body_size = absl::StrCat(response.body.size());
-      std::vector headers = {CreateHeader(":status", status),
-                             CreateHeader("content-length", body_size)};
-      for (const auto& [name, value] : response.headers) {
-        headers.push_back(CreateHeader(name, value));
-      }
-      if (has_body) stream.output = std::move(response.body);
-      unsent_bytes_ += stream.output.size();
-      stream.status = absl::OkStatus();
-      SubmitResponse(stream, headers);
+    const auto send_response = [this, &stream](HttpResponse response) {
+      SubmitHttpResponse(stream, std::move(response));
       FlushOutput();
     };
     stream.http_call = std::make_shared<HttpCall>(*shared_->options.http_api, connection_,
@@ -473,6 +468,23 @@ class GrpcSession final : public HttpSession {
     nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), &provider);
   }
 
+  void SubmitHttpResponse(Stream& stream, HttpResponse response) {
+    if (stream.status) return;
+    const std::string status = absl::StrCat(response.status);
+    const std::string body_size = absl::StrCat(response.body.size());
+    std::vector headers = {CreateHeader(":status", status),
+                           CreateHeader("content-length", body_size)};
+    for (const auto& [name, value] : response.headers) headers.push_back(CreateHeader(name, value));
+    stream.status = absl::OkStatus();
+    if (stream.is_head_request || response.body.empty()) {
+      nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), nullptr);
+      return;
+    }
+    stream.output = std::move(response.body);
+    unsent_bytes_ += stream.output.size();
+    SubmitResponse(stream, headers);
+  }
+
   // Returns where to write the message.
   char* AppendMessage(Stream& stream, size_t message_bytes) {
     if (std::exchange(stream.has_response_headers, true)) {
@@ -494,7 +506,7 @@ class GrpcSession final : public HttpSession {
     if (stream.output_offset == stream.output.size()) {
       stream.output.clear();
       stream.output_offset = 0;
-      if (stream.http_call) {
+      if (!stream.is_grpc) {
         flags |= NGHTTP2_DATA_FLAG_EOF;
       } else if (stream.status) {
         flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
@@ -509,6 +521,8 @@ class GrpcSession final : public HttpSession {
 
   void FinishCall(Stream& stream, const absl::Status& status) {
     if (stream.status) return;
+    // Without a body, which flow control could hold back, a refusal frees its stream at once.
+    if (!stream.is_grpc) return SubmitHttpResponse(stream, {CreateErrorResponse(status).status});
     stream.status = status;
     if (stream.has_response_headers) {
       nghttp2_session_resume_data(session_, stream.id);

@@ -8,6 +8,7 @@
 
 #include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_status.h"
+#include "rpc/outcome.h"
 #include "util/periodic_thread.h"
 #include "util/random.h"
 #include "util/random_id.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr Duration kInitialBackoff = std::chrono::milliseconds(50);
 constexpr Duration kMaxBackoff = std::chrono::seconds(1);
 
+}  // namespace
+
 // gRPC reports a request that it has not sent only in the message, and so does LeaderScoped. Any
 // other message counts as an unknown outcome. python/flashvec/_admin.py has the same list.
 bool MayHaveReachedLeader(const grpc::Status& status) {
@@ -30,8 +33,6 @@ bool MayHaveReachedLeader(const grpc::Status& status) {
     return absl::StartsWith(status.error_message(), prefix);
   });
 }
-
-}  // namespace
 
 // A server that shuts down cancels its calls.
 bool IsRetriableOnAnotherController(grpc::StatusCode code) {
@@ -65,11 +66,8 @@ absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, 
       const grpc::Status status = send(channels_[index], context);
       if (!IsRetriableOnAnotherController(status.error_code())) {
         leader_index_ = index;
-        if (status.ok() || status.error_code() == grpc::UNKNOWN || !is_outcome_unknown) {
-          return FromGrpcStatus(status);
-        }
-        return absl::UnknownError(absl::StrCat("an attempt had no result, and a later one failed (",
-                                               status.error_message(), ")"));
+        const absl::Status result = FromGrpcStatus(status);
+        return is_outcome_unknown ? MarkOutcomeUnknown(result) : result;
       }
       is_outcome_unknown |= options.is_change && MayHaveReachedLeader(status);
       errors.push_back(absl::StrCat(addresses_[index], ": ", status.error_message()));

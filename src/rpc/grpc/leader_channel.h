@@ -33,6 +33,8 @@ struct LeaderCallOptions {
 };
 
 bool IsRetriableOnAnotherController(grpc::StatusCode code);
+// For an error that satisfies IsRetriableOnAnotherController.
+bool MayHaveReachedLeader(const grpc::Status& status);
 
 // Channels to all controllers. Followers answer UNAVAILABLE, so a call tries each address in turn,
 // starting with the one that answered last. Thread-safe.

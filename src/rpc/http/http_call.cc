@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "rpc/native/server_session.h"
+#include "rpc/outcome.h"
 #include "rpc/retryable.h"
 
 namespace flashvec {
@@ -69,11 +70,11 @@ absl::Status CreateUnknownPathError(const HttpApi& api) {
 
 }  // namespace
 
-HttpResponse CreateErrorResponse(const absl::Status& error) {
-  const nlohmann::ordered_json body = {
-      {"code", absl::StatusCodeToString(error.code())},
-      {"message", error.message().substr(0, kMaxErrorMessageBytes)},
-      {"is_retryable", CanRetrySucceed(error)}};
+HttpResponse CreateErrorResponse(const absl::Status& error, bool is_write) {
+  nlohmann::ordered_json body = {{"code", absl::StatusCodeToString(error.code())},
+                                 {"message", error.message().substr(0, kMaxErrorMessageBytes)},
+                                 {"is_retryable", CanRetrySucceed(error)}};
+  if (is_write) body["is_outcome_unknown"] = IsOutcomeUnknown(error);
   HttpResponse response = CreateResponse(
       kJsonContentType,
       body.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + "\n");
@@ -129,11 +130,12 @@ void HttpCall::SelectHandler(const HttpRequestHeaders& headers) {
 }
 
 bool HttpCall::AdmitRequestSize(size_t byte_count) {
-  const bool is_write = method_ != nullptr && method_->required_role == Role::kWrite;
-  const size_t max_bytes = connection_.GetMaxRequestBytes(roles_, is_write);
+  const size_t max_bytes = connection_.GetMaxRequestBytes(roles_, IsWrite());
   if (byte_count <= max_bytes) return true;
-  HttpResponse response = CreateErrorResponse(MarkNotRetryable(absl::ResourceExhaustedError(
-      absl::StrCat("the request exceeds the limit of ", max_bytes, " bytes"))));
+  HttpResponse response =
+      CreateErrorResponse(MarkNotRetryable(absl::ResourceExhaustedError(absl::StrCat(
+                              "the request exceeds the limit of ", max_bytes, " bytes"))),
+                          IsWrite());
   response.status = 413;
   Respond(std::move(response));
   return false;

@@ -57,7 +57,7 @@ struct HttpResponse {
   std::string body;
 };
 
-HttpResponse CreateErrorResponse(const absl::Status& error);
+HttpResponse CreateErrorResponse(const absl::Status& error, bool is_write = false);
 
 // One request and its response. Must be owned by a shared_ptr, which `connection` outlives, and is
 // confined to that connection's thread. The methods do nothing once it has responded.
@@ -76,9 +76,10 @@ class HttpCall : public std::enable_shared_from_this<HttpCall> {
 
   // The answer to the call that FinishBody has started on the connection.
   void SendReply(const google::protobuf::MessageLite& response);
-  void SendError(const absl::Status& error) { Respond(CreateErrorResponse(error)); }
+  void SendError(const absl::Status& error) { Respond(CreateErrorResponse(error, IsWrite())); }
 
  private:
+  bool IsWrite() const { return method_ != nullptr && method_->required_role == Role::kWrite; }
   void SelectHandler(const HttpRequestHeaders& headers);
   // Responds if a request of `byte_count` bytes is too large, and returns whether it is not.
   bool AdmitRequestSize(size_t byte_count);

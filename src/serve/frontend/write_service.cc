@@ -9,10 +9,13 @@
 #include <asio/steady_timer.hpp>
 
 #include "flashvec/internal/peer.pb.h"
+#include "rpc/outcome.h"
 #include "rpc/request_encoding.h"
 #include "rpc/write_limits.h"
 #include "serve/state/version_data.h"
+#include "util/status.h"
 #include "util/status_macros.h"
+#include "writelog/request_identity.h"
 #include "writelog/write_validation.h"
 
 namespace flashvec {
@@ -42,6 +45,21 @@ void FailAtDeadline(const std::shared_ptr<TimedCall>& timed_call, asio::io_conte
     timed_call->call.Fail(absl::DeadlineExceededError(
         "the write log has not answered within the timeout; a write may still take effect"));
   });
+}
+
+absl::StatusOr<pb::AppendRequest> ValidateWrite(pb::WriteKind kind, v1::WriteRequest request,
+                                                const IndexView& index) {
+  ASSIGN_OR_RETURN(const LoadedVersion* version, index.SelectVersion(request.model_tag()));
+  return CreateAppendRequest(kind, std::move(request), version->data->manifest());
+}
+
+// Combines the `error` of a call's validation with the result of the lookup of its request id.
+absl::StatusOr<uint64_t> ResolveInvalidWrite(const absl::Status& error,
+                                             const absl::StatusOr<uint64_t>& revision) {
+  if (revision.ok()) return revision;
+  if (!IsOutcomeUnknown(revision.status())) return error;
+  return AddContext(revision.status(),
+                    absl::StrCat(error.message(), "; an earlier attempt may have been valid"));
 }
 
 }  // namespace
@@ -139,10 +157,21 @@ absl::Status WriteService::StartWrite(pb::WriteKind kind, const Call& call) {
   RETURN_IF_ERROR(ParseCheckedRequest(call.request, request));
   const TimePoint deadline = call.start_timer(request.timeout_us());
   ASSIGN_OR_RETURN(const auto index, GetIndexView(request.index()));
-  ASSIGN_OR_RETURN(const LoadedVersion* version, index->SelectVersion(request.model_tag()));
-  ASSIGN_OR_RETURN(pb::AppendRequest append,
-                   CreateAppendRequest(kind, std::move(request), version->data->manifest()));
-  client_.StartAppend(std::move(append), deadline, call.on_done);
+  const bool may_be_repeated = index->has_writes && !request.request_id().empty();
+  pb::AppendRequest lookup = CreateLookupRequest(kind, request);
+  absl::StatusOr<pb::AppendRequest> append = ValidateWrite(kind, std::move(request), *index);
+  if (append.ok()) {
+    append->set_encoding_hash(lookup.encoding_hash());
+    append->set_id_unix_seconds(lookup.id_unix_seconds());
+    client_.StartAppend(*std::move(append), deadline, call.on_done);
+    return absl::OkStatus();
+  }
+  if (!may_be_repeated) return append.status();
+  // The version that accepted an earlier attempt may no longer be served.
+  client_.StartAppend(std::move(lookup), deadline,
+                      [error = append.status(), on_done = call.on_done](const auto& revision) {
+                        on_done(ResolveInvalidWrite(error, revision));
+                      });
   return absl::OkStatus();
 }
 
