@@ -115,8 +115,8 @@ void ListPlanner::StartRanking(const ShardList& homes) {
 
 RankingOptions ListPlanner::GetPreciseOptions() const {
   const size_t row_count = demand_.min_list_count * routing_->precise_codec->list_capacity();
-  const size_t filled_count =
-      1 + row_count * routing_->router->partition_count() / routing_->vector_count;
+  const size_t filled_count = 1 + row_count * routing_->router->nonempty_partition_count() /
+                                      std::max<uint64_t>(routing_->vector_count, 1);
   return {.group_count =
               std::max(kPrecisePartitionFactor * std::max(precise_partition_count_, filled_count),
                        demand_.min_list_count / kMaxPreciseListsPerPartition),

@@ -64,7 +64,7 @@ void ListRanking::Start(const RoutingData& routing, std::span<const float> query
                         const ShardList& homes, const RankingOptions& options) {
   cover_ = FindCandidateGroups(routing, routing.MapQuery(query), homes, options, groups_);
   const size_t value_group_count =
-      size_t{routing.router->partition_count()} * std::popcount(options.value_group_mask);
+      size_t{routing.router->nonempty_partition_count()} * std::popcount(options.value_group_mask);
   has_all_groups_ =
       groups_.size() == (value_group_count > 0 ? value_group_count : routing.router->group_count());
   candidates_.clear();

@@ -109,7 +109,7 @@ void QueryPlan::AllowForRemovedRows() {
                               (query_.own_id ? 1 : 0) +
                               std::min(query_.denied_count + query_.writes.hidden_count,
                                        denied_count + state_.tolerated_removed_count);
-  if (query_.writes.hidden_count > 0) AllowForHiddenRows();
+  if (query_.writes.hidden_count > 0 && routing_.vector_count > 0) AllowForHiddenRows();
 }
 
 // Assumes that they are evenly scattered. The scans show any further ones, as they do denied ids.

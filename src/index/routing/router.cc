@@ -245,6 +245,7 @@ std::string Router::Serialize() const {
 Metric Router::metric() const { return levels_->header.metric; }
 size_t Router::dimension() const { return levels_->header.dimension; }
 uint32_t Router::partition_count() const { return levels_->header.partition_count; }
+uint32_t Router::nonempty_partition_count() const { return levels_->leaf_partitions.size(); }
 uint64_t Router::group_count() const { return levels_->group_count; }
 
 uint32_t Router::GetGroupCount(uint32_t partition) const {

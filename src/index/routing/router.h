@@ -103,6 +103,8 @@ class Router {
   Metric metric() const;
   size_t dimension() const;
   uint32_t partition_count() const;
+  // Those that have groups, and that FindPartitions can return.
+  uint32_t nonempty_partition_count() const;
   uint64_t group_count() const;
   uint32_t GetGroupCount(uint32_t partition) const;
   size_t GetMemoryBytes() const;

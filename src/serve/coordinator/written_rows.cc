@@ -53,7 +53,7 @@ Task<absl::Status> SearchAllShards(ShardSearcher& searcher, const Query& query,
   std::vector<Task<absl::Status>> searches;
   // The requests leave before the local work starts.
   for (uint32_t shard = 0; shard < query.pinned.version->shards.size(); ++shard) {
-    if (!delta.has_sharded_rows || delta.shard_rows.contains(shard)) continue;
+    if (!delta.has_sharded_rows[shard] || delta.shard_rows.contains(shard)) continue;
     searches.push_back(SearchRemotely(searcher.context().peers, query.CreateScope(shard), request,
                                       results, members));
   }

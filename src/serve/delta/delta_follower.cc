@@ -13,7 +13,7 @@ DeltaFollower::DeltaFollower(LogFollower& log, const DeltaAssignment& assignment
       local_shards_(assignment.local_shards),
       callbacks_(std::move(callbacks)),
       delta_(*assignment.codec, assignment.manifest->base_revision(),
-             assignment.manifest->shards_size(), local_shards_),
+             assignment.manifest->shards_size(), local_shards_, assignment.empty_shards),
       subscription_(log.Subscribe({.index = assignment.manifest->index(),
                                    .after_revision = assignment.manifest->base_revision(),
                                    .current_time = assignment.current_time,

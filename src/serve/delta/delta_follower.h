@@ -19,6 +19,8 @@ struct DeltaAssignment {
   uint64_t first_shard_id = 0;
   // Ascending shard numbers.
   std::vector<uint32_t> local_shards;
+  // The shards without lists, which no node holds.
+  std::vector<uint32_t> empty_shards;
   bool is_serving = false;
   // See SubscriptionOptions.
   LeaseTime current_time = LeaseTime::min();

@@ -67,10 +67,12 @@ std::string DeltaSnapshot::EncodeWrittenRow(const Codec& codec, const RowSnapsho
 }
 
 VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_count,
-                           std::span<const uint32_t> local_shards)
+                           std::span<const uint32_t> local_shards,
+                           std::span<const uint32_t> empty_shards)
     : codec_(std::move(codec)),
       shard_count_(shard_count),
-      state_{.revision = base_revision},
+      is_shard_empty_(shard_count),
+      state_{.revision = base_revision, .has_sharded_rows = std::vector<bool>(shard_count)},
       common_row_room_(shard_count > 1 ? kCommonRowCount : 0),
       updates_(codec_.ToProto().attributes_size()),
       common_rows_(GetPairFunction(codec_.metric()), codec_.dimension(),
@@ -78,6 +80,7 @@ VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_c
   for (const pb::AttributeColumn& column : codec_.ToProto().attributes()) {
     group_counters_.emplace_back(column);
   }
+  for (const uint32_t number : empty_shards) is_shard_empty_[number] = true;
   for (const uint32_t number : local_shards) {
     Shard shard{.rows = {GetPairFunction(codec_.metric()), codec_.dimension(),
                          codec_.ToProto().attributes()}};
@@ -137,10 +140,11 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint now) {
 
     HideId(id, /*gets_new_row=*/true);
     RowIndex* rows = &common_rows_;
+    const uint32_t shard_number = GetWrittenRowShard(id, shard_count_);
     if (common_row_room_ > 0) {
       --common_row_room_;
-    } else {
-      state_.has_sharded_rows = true;
+    } else if (!is_shard_empty_[shard_number]) {
+      state_.has_sharded_rows[shard_number] = true;
       Shard* shard = FindLocalShard(id);
       if (shard == nullptr) continue;
       changed_shards.insert(shard);

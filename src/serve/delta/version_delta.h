@@ -3,7 +3,8 @@
 // Every node has all hidden ids and all attribute updates. A written row belongs to one shard,
 // chosen by its id, and only the replicas of that shard have its vector. The first rows of a
 // version with several shards are *common* instead: every node has them, so that a few writes do
-// not make each query ask all shards.
+// not make each query ask all shards. So are the rows of a shard without lists, which has no
+// replica.
 #pragma once
 
 #include <chrono>
@@ -65,7 +66,8 @@ struct DeltaSnapshot {
 
   // All vectors are relative to pb.Codec.center, if that is set.
   RowSnapshot common_rows;
-  bool has_sharded_rows = false;
+  // By shard of the version: whether a row that is not common was written to it.
+  std::vector<bool> has_sharded_rows;
   // By shard of this node.
   std::map<uint32_t, RowSnapshot> shard_rows;
   size_t memory_bytes = 0;
@@ -79,9 +81,9 @@ class VersionDelta {
   static constexpr Duration kSnapshotRetention = std::chrono::milliseconds(200);
   static constexpr Duration kShardRowRetention = std::chrono::seconds(5);
 
-  // `local_shards` are below `shard_count`.
+  // `local_shards` and `empty_shards` are below `shard_count`. The latter have no replica.
   VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_count,
-               std::span<const uint32_t> local_shards);
+               std::span<const uint32_t> local_shards, std::span<const uint32_t> empty_shards = {});
 
   // Revisions ascend. Readers see the write after the next Publish.
   void ApplyWrite(ProjectedWrite write, TimePoint now);
@@ -127,6 +129,7 @@ class VersionDelta {
 
   const Codec codec_;
   const uint32_t shard_count_;
+  std::vector<bool> is_shard_empty_;
   // Only its scalars are current.
   DeltaSnapshot state_;
   uint64_t common_row_room_;

@@ -140,7 +140,7 @@ TEST_P(VersionDeltaTest, SnapshotsMatchTheModelWhileLaterWritesAreApplied) {
           ExpectContents(*snapshot, model);
         });
   }
-  EXPECT_TRUE(delta_.GetSnapshot()->has_sharded_rows);
+  EXPECT_THAT(delta_.GetSnapshot()->has_sharded_rows, testing::Each(true));
 }
 
 TEST_P(VersionDeltaTest, ReplicaOfOneShardReproducesEveryRevisionUntilItExpires) {

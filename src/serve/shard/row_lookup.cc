@@ -169,8 +169,9 @@ Task<absl::StatusOr<std::vector<std::optional<DecodedRow>>>> LookUpRows(
     if (is_written(ids[i])) {
       records[i] = delta->EncodeWrittenRow(scope.data().codec(), delta->common_rows, ids[i],
                                            delta->revision);
-      if (!records[i].empty() || !delta->has_sharded_rows) continue;
-      lookup = &lookups[{GetWrittenRowShard(ids[i], manifest.shards_size()), true}];
+      const uint32_t shard = GetWrittenRowShard(ids[i], manifest.shards_size());
+      if (!records[i].empty() || !delta->has_sharded_rows[shard]) continue;
+      lookup = &lookups[{shard, true}];
       lookup->request.set_revision(delta->revision);
     } else {
       if (manifest.id_index().buckets().empty()) continue;

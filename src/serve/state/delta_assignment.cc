@@ -42,6 +42,7 @@ void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView
                            .codec = &version.codec(),
                            .first_shard_id = version.shard_ids().front(),
                            .local_shards = ListLocalShards(version, state),
+                           .empty_shards = version.empty_shards(),
                            .is_serving = IsCurrentVersion(*index, version.version()),
                            .current_time = FindLastTimeWithoutWrites(previous, index->name())});
   }

@@ -39,6 +39,7 @@ VersionData::VersionData(pb::VersionManifest manifest, Codec codec,
       distance_resolution_(manifest_.codec(), sampled_rows),
       shard_loads_(manifest_.shards_size()) {
   for (const pb::ShardRecord& shard : CreateShardRecords(manifest_)) {
+    if (shard.list_bytes() == 0) empty_shards_.push_back(shard_ids_.size());
     shard_ids_.push_back(shard.id());
   }
 }

@@ -52,6 +52,8 @@ class VersionData {
 
   // The catalog's ids of the shards, indexed by shard number.
   std::span<const uint64_t> shard_ids() const { return shard_ids_; }
+  // The ascending numbers of the shards without lists, which the controller does not place.
+  const std::vector<uint32_t>& empty_shards() const { return empty_shards_; }
 
   // The coordinator of a query calls this once for each shard that the query reads, whichever node
   // does the reading. The controller balances the placement by these counts.
@@ -70,6 +72,7 @@ class VersionData {
   const ProbeModel probe_model_;
   const DistanceResolution distance_resolution_;
   std::vector<uint64_t> shard_ids_;
+  std::vector<uint32_t> empty_shards_;
   mutable std::vector<std::atomic<uint64_t>> shard_loads_;
 };
 
