@@ -223,6 +223,25 @@ TEST_P(BuildWritesTest, WidensByteVectorsAndUnsignedIdsForAnUpsert) {
   EXPECT_TRUE(build.manifest.has_signed_ids());
 }
 
+TEST_P(BuildWritesTest, TrainsNewListsForAValueThatByteListsCannotHold) {
+  std::string bytes(kRowCount * kDimension, 0);
+  std::ranges::generate(bytes, [this] { return static_cast<char>(random_() % 128); });
+  for (const auto& [type, value] : {std::pair("|u1", -1.0F), std::pair("|i1", 13.5F)}) {
+    const std::string file = EncodeNpy(type, absl::StrCat("(", kRowCount, ", 4)"), bytes);
+    spec_.set_inputs(0, WriteInputFile(GetPath("a.npy"), file).path);
+    spec_.clear_input_options();
+    spec_.clear_rebuilt_manifest();
+    spec_.set_input_revision(log_.revision());
+    ASSERT_OK_AND_ASSIGN(LocalBuild build, BuildNextVersion());
+    expected_rows_ = ReadStoredRowsById(*store_, build.manifest);
+    expected_rows_[0].first = {value, 1, 2, 3};
+    log_.AppendRecord(MakeWriteRecord(pb::WRITE_KIND_UPSERT, MakeRowIndices(1),
+                                      {expected_rows_[0].first.data(), 1, kDimension}));
+    ASSERT_OK_AND_ASSIGN(build, BuildNextVersion());
+    ExpectLiveRows(build.manifest);
+  }
+}
+
 TEST_P(BuildWritesTest, RecomputesLostMergedRows) {
   ASSERT_OK(BuildNextVersion());
   AppendRandomWrites();

@@ -33,6 +33,13 @@ absl::Status WidenCodec(const TaskContext& context, pb::Codec& codec) {
   return absl::OkStatus();
 }
 
+// An upsert may have widened the element type from which the training chose a byte type.
+bool CanEncodeRows(const pb::Codec& codec, const pb::BuildLayout& layout) {
+  const auto element_type = static_cast<ElementType>(layout.element_type());
+  return (codec.raw_type() != pb::RAW_TYPE_UINT8 || element_type == ElementType::kUint8) &&
+         (codec.raw_type() != pb::RAW_TYPE_INT8 || element_type == ElementType::kInt8);
+}
+
 pb::CalibrationState StartGate(const TaskContext& context, const pb::VersionManifest& base) {
   const pb::BuildLayout& layout = context.layout();
   const pb::RecallPromise& promise = context.spec().promise();
@@ -73,6 +80,9 @@ absl::Status RunWidenCodecTask(TaskContext& context) {
   pb::Codec codec = base.manifest.codec();
   // Without live rows there is neither a sample nor a gate.
   if (context.layout().reuses_lists()) {
+    if (!CanEncodeRows(codec, context.layout())) {
+      context.summary().set_retraining_reason("the upserted vectors do not fit the 8-bit lists");
+    }
     RETURN_IF_ERROR(WidenCodec(context, codec));
     RETURN_IF_ERROR(
         context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, StartGate(context, base.manifest)));

@@ -108,8 +108,14 @@ class StageRunner {
     collector_.StartStage(plan, stop_token_);
     StageShare share = {.vector_bytes = plan.vector_bytes};
     if (build_.info().priority() != 0) share.priority = build_.info().priority();
+    FinishedTaskCounts earlier_stages;
+    for (int index = 0; index < stage_index; ++index) {
+      earlier_stages.task_count += build_.info().stages(index).task_count();
+      earlier_stages.attempt_count += build_.info().stages(index).attempt_count();
+    }
     StageSchedule schedule(context_.options, GetStagePrefix(spec_.object_prefix(), stage_index),
-                           std::move(plan.tasks), build_.info().stages(stage_index), share);
+                           std::move(plan.tasks), build_.info().stages(stage_index), share,
+                           earlier_stages);
 
     std::vector<absl::Status> damage_errors;
     RETURN_IF_ERROR(

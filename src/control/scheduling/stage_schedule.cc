@@ -21,10 +21,12 @@ namespace {
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 // One worker's permanent error may be its own, so it must be repeated.
 constexpr uint32_t kMaxPermanentFailures = 2;
-// Preemption alone is unlikely to hit one task this often; a task that crashes its worker does.
+// Preemption alone is unlikely to hit one task this often.
 constexpr uint32_t kMaxLosses = 25;
 
 constexpr size_t kMaxAttemptsPerTask = 3;
+// One outage of many workers can end an attempt and all of its backups.
+constexpr uint64_t kMinCrashCount = kMaxAttemptsPerTask + 1;
 // An overloaded store makes every attempt slow, and unlimited backups would add to its load.
 constexpr size_t kTasksPerSlowBackup = 20;
 
@@ -48,12 +50,13 @@ Duration GetRetryDelay(const BuildControlOptions& options, uint32_t failure_coun
 
 StageSchedule::StageSchedule(const BuildControlOptions& options, std::string stage_prefix,
                              std::vector<pb::Task> tasks, v1::BuildStage statistics,
-                             StageShare share)
+                             StageShare share, FinishedTaskCounts earlier_stages)
     : options_(options),
       stage_prefix_(std::move(stage_prefix)),
       share_(share),
       unfinished_task_count_(tasks.size()),
       pending_tasks_(tasks.size()),
+      finished_counts_(earlier_stages),
       update_{.statistics = std::move(statistics)} {
   for (pb::Task& task : tasks) tasks_.push_back({.task = std::move(task)});
   std::iota(pending_tasks_.begin(), pending_tasks_.end(), 0);
@@ -89,6 +92,7 @@ std::optional<pb::Assignment> StageSchedule::StartAttempt(const Candidate& worke
 
   const bool is_backup = !state.attempt_ids.empty();
   state.attempt_ids.push_back(assignment.attempt_id());
+  ++state.attempt_count;
   attempts_[assignment.attempt_id()] = {.task_index = *task_index,
                                         .session_id = worker.session_id,
                                         .extra_thread_count = state.task.extra_thread_count(),
@@ -124,6 +128,20 @@ void StageSchedule::ConfirmMissingInputs(
         !has_untried_worker(DescribeFailures(task_index))) {
       failure_.Update(error);
     }
+  }
+}
+
+void StageSchedule::DetectCrashingTasks(absl::FunctionRef<bool(uint64_t)> is_worker_down) {
+  const auto [task_count, attempt_count] = finished_counts_;
+  const uint64_t wasted_percent =
+      attempt_count <= task_count ? 0 : 100 * (attempt_count - task_count) / attempt_count;
+  for (const auto& [task_index, session_ids] : expired_sessions_) {
+    const uint64_t crash_count = std::ranges::count_if(session_ids, is_worker_down);
+    if (crash_count < kMinCrashCount + wasted_percent) continue;
+    failure_.Update(absl::AbortedError(absl::StrFormat(
+        "%d workers died while they ran task %d of stage %s; check whether they crash or run out "
+        "of memory",
+        crash_count, tasks_[task_index].task.id().index(), update_.statistics.name())));
   }
 }
 
@@ -193,6 +211,9 @@ void StageSchedule::FinishTask(size_t task_index, TimePoint now) {
   const std::vector<uint64_t>& attempt_ids = tasks_[task_index].attempt_ids;
   while (!attempt_ids.empty()) RemoveAttempt(attempt_ids.back(), /*has_won=*/false, now);
   missing_input_errors_.erase(task_index);
+  expired_sessions_.erase(task_index);
+  ++finished_counts_.task_count;
+  finished_counts_.attempt_count += tasks_[task_index].attempt_count;
   --unfinished_task_count_;
 }
 
@@ -269,6 +290,7 @@ void StageSchedule::AdvanceTime(TimePoint now) {
   }
   for (const uint64_t attempt_id : expired_ids) {
     const size_t task_index = attempts_.at(attempt_id).task_index;
+    expired_sessions_[task_index].insert(attempts_.at(attempt_id).session_id);
     RemoveAttempt(attempt_id, /*has_won=*/false, now);
     HandleLoss(task_index);
   }

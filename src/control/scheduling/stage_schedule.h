@@ -42,6 +42,12 @@ struct StageUpdate {
   v1::BuildStage statistics;
 };
 
+// Of the finished tasks of a build. The excess of attempts shows how unreliable its workers are.
+struct FinishedTaskCounts {
+  uint64_t task_count = 0;
+  uint64_t attempt_count = 0;
+};
+
 // The delay before the next try after `failure_count` >= 1 errors.
 Duration GetRetryDelay(const BuildControlOptions& options, uint32_t failure_count);
 
@@ -71,7 +77,8 @@ class StageSchedule {
 
   // Attempts write below `stage_prefix`. The counters continue from `statistics`.
   StageSchedule(const BuildControlOptions& options, std::string stage_prefix,
-                std::vector<pb::Task> tasks, v1::BuildStage statistics, StageShare share = {});
+                std::vector<pb::Task> tasks, v1::BuildStage statistics, StageShare share = {},
+                FinishedTaskCounts earlier_stages = {});
 
   // StartAttempt returns nullopt for a worker with fewer idle threads. kNoAssignableTask if it does
   // so for every worker.
@@ -86,6 +93,9 @@ class StageSchedule {
   // Fails the schedule if workers have repeatedly found a task's input missing, and
   // `has_untried_worker` is false for it.
   void ConfirmMissingInputs(absl::FunctionRef<bool(const FailedTask&)> has_untried_worker);
+
+  // Fails the schedule if more workers have died during one task than preemption explains.
+  void DetectCrashingTasks(absl::FunctionRef<bool(uint64_t session_id)> is_worker_down);
 
   // In these two, the attempt must be in `attempts()`.
   void RenewLease(uint64_t attempt_id, double cpu_seconds, TimePoint now);
@@ -111,6 +121,7 @@ class StageSchedule {
     std::vector<uint64_t> attempt_ids;
     uint32_t failure_count = 0;
     std::vector<uint64_t> permanent_failure_sessions;
+    uint32_t attempt_count = 0;
     uint32_t loss_count = 0;
     uint32_t throttled_count = 0;
   };
@@ -141,6 +152,9 @@ class StageSchedule {
 
   // By the index of an unfinished task; see ConfirmMissingInputs.
   std::map<size_t, absl::Status> missing_input_errors_;
+  // Likewise: the workers whose lease for the task has expired.
+  std::map<size_t, std::set<uint64_t>> expired_sessions_;
+  FinishedTaskCounts finished_counts_;
   std::vector<size_t> straggler_tasks_;
   std::vector<Duration> winning_durations_;
   double winning_seconds_ = 0;

@@ -13,9 +13,19 @@ using Outcome = StageSchedule::Outcome;
 
 class StageScheduleTest : public testing::Test {
  protected:
-  void CreateSchedule(size_t task_count) {
-    schedule_.emplace(BuildControlOptions{}, "stage", CreateFakeTasks(task_count),
-                      v1::BuildStage());
+  void CreateSchedule(size_t task_count, FinishedTaskCounts earlier_stages = {}) {
+    schedule_.emplace(BuildControlOptions{}, "stage", CreateFakeTasks(task_count), v1::BuildStage(),
+                      StageShare(), earlier_stages);
+  }
+
+  // Returns the number of attempts whose leases expire before the schedule fails.
+  int ExpireAttemptsUntilFailure(bool do_workers_die) {
+    int count = 0;
+    for (; StartAttempt(); ++count) {
+      AdvanceTime(seconds(11));
+      schedule_->DetectCrashingTasks([=](uint64_t) { return do_workers_die; });
+    }
+    return count;
   }
 
   // Each call comes from a new worker.
@@ -148,6 +158,21 @@ TEST_F(StageScheduleTest, TaskThatKeepsLosingItsWorkerFails) {
   CreateSchedule(1);
   while (StartAttempt()) AdvanceTime(seconds(11));
   EXPECT_THAT(schedule_->failure(), IsError(StatusCode::kAborted, "lost its worker 25 times"));
+}
+
+TEST_F(StageScheduleTest, TaskThatKillsItsWorkersFailsAfterFour) {
+  CreateSchedule(1, {.task_count = 100, .attempt_count = 100});
+  EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true), 4);
+  EXPECT_THAT(schedule_->failure(), IsError(StatusCode::kAborted, "4 workers died"));
+}
+
+TEST_F(StageScheduleTest, TaskMayLoseMoreWorkersIfTheyReturnOrAreOftenPreempted) {
+  CreateSchedule(1);
+  EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/false), 25);
+  CreateSchedule(1, {.task_count = 97, .attempt_count = 100});
+  EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true), 7);
+  CreateSchedule(1, {.task_count = 50, .attempt_count = 100});
+  EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true), 25);
 }
 
 TEST_F(StageScheduleTest, WorkerShutdownReassignsAtOnce) {

@@ -152,7 +152,11 @@ void TaskDispatcher::Stop() {
 void TaskDispatcher::HandleTick() {
   const std::lock_guard lock(mutex_);
   UpdateTime();
-  for (StageSchedule* schedule : schedules_) schedule->AdvanceTime(now_);
+  for (StageSchedule* schedule : schedules_) {
+    schedule->AdvanceTime(now_);
+    schedule->DetectCrashingTasks(
+        [this](uint64_t session_id) { return workers_.IsDown(session_id, now_); });
+  }
   AssignTasks();
   for (const auto* polls : {&polls_, &auxiliary_polls_}) {
     while (!polls->empty() && polls->begin()->second.end_time <= now_) {

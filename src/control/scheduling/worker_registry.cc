@@ -47,6 +47,11 @@ void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint n
   entry.info.set_pid(worker.pid());
 }
 
+bool WorkerRegistry::IsDown(uint64_t session_id, TimePoint now) const {
+  const auto entry = entries_.find(session_id);
+  return entry == entries_.end() || now >= entry->second.down_time;
+}
+
 void WorkerRegistry::RecordDisconnect(uint64_t session_id, TimePoint now) {
   entries_.at(session_id).down_time = now;
 }

@@ -47,6 +47,8 @@ class WorkerRegistry {
 
   void RecordContact(const pb::WorkerIdentity& worker, TimePoint now);
 
+  bool IsDown(uint64_t session_id, TimePoint now) const;
+
   // In the methods below, `session_id` must have made contact within the last few minutes.
   const Entry& GetEntry(uint64_t session_id) const { return entries_.at(session_id); }
   // Marks the worker DOWN until its next contact.
