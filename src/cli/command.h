@@ -90,6 +90,7 @@ void AddRoleCommands(CommandLine& command_line);
 void AddStatusCommands(CommandLine& command_line);
 void AddBuildCommands(CommandLine& command_line);
 void AddAdminCommands(CommandLine& command_line);
+void AddRecoveryCommands(CommandLine& command_line);
 void AddVerifyCommands(CommandLine& command_line);
 void AddDescribeCommand(CommandLine& command_line);
 void AddSearchCommand(CommandLine& command_line);

@@ -39,6 +39,7 @@ int main(int argc, char** argv) {
   flashvec::AddStatusCommands(command_line);
   flashvec::AddBuildCommands(command_line);
   flashvec::AddAdminCommands(command_line);
+  flashvec::AddRecoveryCommands(command_line);
   flashvec::AddVerifyCommands(command_line);
   flashvec::AddDescribeCommand(command_line);
   flashvec::AddSearchCommand(command_line);

@@ -66,7 +66,7 @@ class ElectedController final : public Controller {
         connectivity_(etcd_, *security_, store_),
         dependencies_(etcd_, *store_, options_.etcd_history_retention),
         admin_service_(CreateAdminService(
-            fleet_, [this] { return dependencies_.GetWarnings(); }, *security_)),
+            fleet_, log_leader_, [this] { return dependencies_.GetWarnings(); }, *security_)),
         schema_service_(CreateSchemaService(fleet_, *store_, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
         worker_service_(CreateWorkerService(builds_, *security_)),
@@ -164,7 +164,7 @@ class ElectedController final : public Controller {
     const auto fleet =
         FleetManager::Start(options_.fleet, etcd_, leadership->fence(), *store_, *security_);
     fleet_.Exchange(fleet);
-    const auto write_logs = std::make_shared<FleetWriteLogs>(*store_, fleet);
+    const auto write_logs = std::make_shared<FleetWriteLogs>(etcd_, *store_, fleet);
     log_leader_.Exchange(write_logs->leader());
     const auto traffic = std::make_shared<LiveTraffic>(security_, fleet, *store_);
     const auto builds = BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_,
@@ -183,6 +183,7 @@ class ElectedController final : public Controller {
     builds_.Exchange(nullptr);
     log_leader_.Exchange(nullptr);
     write_logs->leader()->Stop();
+    if (stop_token.stop_requested()) write_logs->leader()->StoreHeads().IgnoreError();
     fleet->Stop();
     leadership.reset();
     end_reason.set_value(status);

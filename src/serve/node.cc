@@ -29,6 +29,7 @@
 #include "util/check_range.h"
 #include "util/process_memory.h"
 #include "util/status_macros.h"
+#include "writelog/head_record.h"
 
 namespace flashvec {
 namespace {
@@ -89,7 +90,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives, options_.state.state_directory /
                                                                     "drive-mount-points"));
     RETURN_IF_ERROR(StartThreads(store));
-    RETURN_IF_ERROR(StartWritePath(store));
+    RETURN_IF_ERROR(StartWritePath(etcd, store));
     RETURN_IF_ERROR(StartListeners());
     if (options_.state.loader_thread_count == 0) {
       options_.state.loader_thread_count = std::max<size_t>(options_.thread_count, 4);
@@ -160,9 +161,12 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     return absl::OkStatus();
   }
 
-  absl::Status StartWritePath(ObjectStore& store) {
+  absl::Status StartWritePath(EtcdClient& etcd, ObjectStore& store) {
     ASSIGN_OR_RETURN(log_client_, LogClient::Create(options_.controller_addresses, *security_));
-    log_follower_ = std::make_unique<PollingFollower>(store, *log_client_);
+    log_follower_ =
+        std::make_unique<PollingFollower>(store, *log_client_, [&etcd](const std::string& index) {
+          return FindLogHead(ReadLogHeads(etcd).value_or(pb::LogHeads()), index).value_or(0);
+        });
     options_.state.log_follower = log_follower_.get();
     write_service_ = std::make_unique<WriteService>(*log_client_, *log_follower_, [this] {
       const NodeState* state = published_state_;

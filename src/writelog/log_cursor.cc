@@ -45,7 +45,9 @@ absl::StatusOr<std::vector<Segment>> LogCursor::ReadNextSegments(const StoredLog
 }
 
 absl::StatusOr<std::vector<const pb::WriteRecord*>> LogCursor::Advance(const Segment& segment) {
-  if (checksum_ && segment.GetBegin() != LogPosition{revision_, *checksum_}) {
+  const bool is_gap = segment.message.is_gap();
+  if (checksum_ && (segment.message.previous_revision() != revision_ ||
+                    (!is_gap && segment.message.previous_checksum() != *checksum_))) {
     return absl::AbortedError(absl::StrCat(
         "the write log does not continue the segment that ended at revision ", revision_));
   }
@@ -54,7 +56,7 @@ absl::StatusOr<std::vector<const pb::WriteRecord*>> LogCursor::Advance(const Seg
     if (record.revision() > revision_) records.push_back(&record);
   }
   revision_ = segment.end.revision;
-  checksum_ = segment.end.checksum;
+  checksum_ = is_gap ? std::nullopt : std::optional(segment.end.checksum);
   return records;
 }
 

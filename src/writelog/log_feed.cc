@@ -68,6 +68,10 @@ void LogFeed::StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse
   const std::lock_guard lock(mutex_);
   followers_.erase(request.follower_id());
   if (!request.reports().empty()) followers_[request.follower_id()] = {now, request.reports()};
+  if (poll.cursor.feed_id() == feed_id_ &&
+      reporting_followers_.insert(request.follower_id()).second) {
+    follower_added_.NotifyAll();
+  }
   if (stop_error_.ok() && IsRetained(poll.cursor) && poll.cursor.update_count() == update_count_) {
     waiting_polls_.push_back(std::move(poll));
   } else {
@@ -119,6 +123,14 @@ void LogFeed::Stop(const absl::Status& error) {
   const std::lock_guard lock(mutex_);
   stop_error_ = error;
   ReleaseWaitingPolls();
+  follower_added_.NotifyAll();
+}
+
+void LogFeed::WaitForReports(size_t follower_count, TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  follower_added_.WaitUntil(lock, {}, deadline, [&] {
+    return !stop_error_.ok() || reporting_followers_.size() >= follower_count;
+  });
 }
 
 pb::LogReport LogFeed::GetReport(const std::string& index) const {

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,7 @@
 #include "catalog/replication/lease_clock.h"
 #include "flashvec/internal/log_service.pb.h"
 #include "util/random_id.h"
+#include "util/steady_condition_variable.h"
 #include "util/thread_pool.h"
 
 namespace flashvec {
@@ -42,6 +44,8 @@ class LogFeed {
 
   // The combination of the recent reports about `index`.
   pb::LogReport GetReport(const std::string& index) const;
+  // Returns once `follower_count` followers have reported to this feed, at `deadline` or at Stop.
+  void WaitForReports(size_t follower_count, TimePoint deadline);
 
  private:
   struct Poll {
@@ -79,6 +83,9 @@ class LogFeed {
   std::vector<Poll> waiting_polls_;
   // By follower id; none is empty.
   std::map<uint64_t, FollowerReports> followers_;
+  // Those that have polled after their first response, and so know that the leader is new.
+  std::set<uint64_t> reporting_followers_;
+  SteadyConditionVariable follower_added_;
   // Copying a segment for every node must not delay the next commit.
   ThreadPool response_pool_{4};
 };

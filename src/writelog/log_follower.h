@@ -44,6 +44,8 @@ class LogSubscription {
   // The highest revision that is known to exist, applied or not.
   virtual uint64_t GetHeadRevision() const = 0;
 
+  virtual uint64_t GetAppliedRecordCount() const = 0;
+
   // Why the next record cannot be read, as in log_reader.h; the follower keeps trying. ABORTED is
   // permanent: the applied records are no longer those of the log, so discard them and subscribe
   // again.

@@ -12,6 +12,7 @@
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_status.h"
 #include "rpc/outcome.h"
+#include "util/status.h"
 #include "util/status_macros.h"
 #include "writelog/write_record.h"
 
@@ -19,6 +20,8 @@ namespace flashvec {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+// For how long a new leader opens no log while a node has not reported its revisions.
+constexpr Duration kReportTimeout = std::chrono::seconds(2);
 // Of logs that are written at once.
 constexpr size_t kMaxThreadCount = 128;
 constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
@@ -28,6 +31,27 @@ constexpr size_t kSegmentRowCount = 20'000;
 constexpr size_t kSegmentBytes = size_t{16} << 20;
 
 absl::Status CreateStoppedError() { return absl::UnavailableError("the leader's term has ended"); }
+
+// Whether no served version needs the objects that the log has lost.
+bool MayContinueLog(const pb::IndexRecord& index, const LogEnd& end) {
+  const auto has_lost_writes = [&](const auto& tag) {
+    const uint64_t version = tag.second.current_version();
+    return version == 0 ||
+           index.versions().at(version).summary().base_revision() >= end.range.head_revision;
+  };
+  return end.has_newest_segment ||
+         (end.is_exact && ServesAnyTag(index) &&
+          std::all_of(index.tags().begin(), index.tags().end(), has_lost_writes));
+}
+
+// The lowest revision after which a version or a build may read the log.
+uint64_t FindFirstNeededRevision(const pb::IndexRecord& index, uint64_t start_revision) {
+  uint64_t revision = start_revision;
+  for (const auto& [number, version] : index.versions()) {
+    revision = std::min(revision, version.summary().base_revision());
+  }
+  return std::max(revision, index.trimmed_revision());
+}
 
 class LogService final : public pb::LogService::CallbackService {
  public:
@@ -76,11 +100,13 @@ class LogService final : public pb::LogService::CallbackService {
 LogLeader::LogLeader(ObjectStore& store, std::shared_ptr<LogCatalog> catalog)
     : store_(store),
       catalog_(std::move(catalog)),
+      heads_([this] { return catalog_->ReadHeads(); },
+             [this](const pb::LogHeads& heads) { return catalog_->WriteHeads(heads); }),
       pool_(kMaxThreadCount),
       confirmation_thread_(kMaintenanceInterval,
                            [this] {
                              if (catalog_->ListIndexesWithWrites().empty()) return;
-                             ConfirmLeadership().IgnoreError();
+                             if (ConfirmLeadership().ok()) heads_.StoreHeadsIfDue().IgnoreError();
                            }),
       maintenance_thread_(kMaintenanceInterval, [this] { MaintainLogs(); }) {}
 
@@ -186,26 +212,120 @@ absl::Status LogLeader::OpenWriter(Log& log) {
   return absl::OkStatus();
 }
 
-absl::Status LogLeader::RefreshLog(Log& log) {
+absl::StatusOr<LogEnd> LogLeader::FindEnd(const Log& log, const pb::IndexRecord& record) {
+  const std::string& index = log.stored.index();
+  if (!record.has_writes()) return FindLogEnd(log.stored, {});
+  feed_.WaitForReports(catalog_->CountRunningNodes(), start_time_ + kReportTimeout);
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> recorded_revision, heads_.FindHead(index));
+  uint64_t base_revision = 0;
+  for (const auto& [number, version] : record.versions()) {
+    base_revision = std::max(base_revision, version.summary().base_revision());
+  }
+  // A head is recorded before a build uses it, so a lower one is from an old etcd snapshot.
+  const LogEvidence evidence = {
+      .known_revision =
+          std::max({recorded_revision.value_or(0), base_revision, log.head_revision.load(),
+                    feed_.GetReport(index).known_revision()}),
+      .is_head = recorded_revision >= base_revision,
+      .trimmed_revision = record.trimmed_revision()};
+  if (evidence.is_head) heads_.RaiseHead(index, evidence.known_revision);
+  return FindLogEnd(log.stored, evidence);
+}
+
+absl::Status LogLeader::OpenLog(Log& log, bool accepts_loss) {
   const bool is_verifying = GetLeaseTime() >= verification_time_;
   const std::string& index = log.stored.index();
-  absl::Status status = [&]() -> absl::Status {
-    RETURN_IF_ERROR(OpenWriter(log));
-    const uint64_t known_revision = feed_.GetReport(index).known_revision();
-    RETURN_IF_ERROR(log.writer->RefreshHead());
-    if (is_verifying) log.is_verified = true;
-    RETURN_IF_ERROR(log.writer->AdvanceRevision(catalog_->GetIndexRecord(index)->min_revision()));
-    if (known_revision <= log.writer->head_revision()) return absl::OkStatus();
-    return absl::DataLossError(absl::StrCat("the write log of index ", index, " ends at revision ",
-                                            log.writer->head_revision(),
-                                            ", but a node has revision ", known_revision));
-  }();
-  log.may_be_outdated = !status.ok();
-  if (std::exchange(log.logged_status, status).code() != status.code() && !status.ok()) {
-    spdlog::warn("cannot open the write log of index {}: {}", index, status.message());
+  ASSIGN_OR_RETURN(const uint64_t term, catalog_->GetTerm());
+  const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
+  ASSIGN_OR_RETURN(const LogEnd end, FindEnd(log, *record));
+  log.head_revision = std::max(log.head_revision.load(), end.range.head_revision);
+  if (is_verifying && end.is_exact) log.is_verified = true;
+  if (!accepts_loss) RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
+  if (!end.loss.ok()) {
+    if (!accepts_loss && !MayContinueLog(*record, end)) {
+      return AddContext(end.loss,
+                        absl::StrCat("the last known revision is ", end.range.head_revision));
+    }
+    RETURN_IF_ERROR(ContinueLog(log.stored, end, term));
+    spdlog::warn("continuing the write log of index {} after its lost revision {}", index,
+                 end.range.head_revision);
   }
+  if (accepts_loss || !end.loss.ok()) log.writer = nullptr;
+  RETURN_IF_ERROR(OpenWriter(log));
+  RETURN_IF_ERROR(log.writer->RefreshHead());
+  return log.writer->AdvanceRevision(record->min_revision());
+}
+
+absl::Status LogLeader::RefreshLog(Log& log, bool accepts_loss) {
+  absl::Status status = OpenLog(log, accepts_loss);
+  log.may_be_outdated = !status.ok();
   PublishHead(log);
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(log.refresh_status, status).code() != status.code() && !status.ok()) {
+    spdlog::warn("cannot open the write log of index {}: {}", log.stored.index(), status.message());
+  }
   return status;
+}
+
+absl::StatusOr<LogLeader::Log*> LogLeader::LockAndGetLog(const std::string& index) {
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) return CreateStoppedError();
+  return &GetLog(index);
+}
+
+absl::StatusOr<LogRange> LogLeader::ReadRange(const std::string& index) {
+  ASSIGN_OR_RETURN(Log* const log, LockAndGetLog(index));
+  const absl::Status store_status = catalog_->CheckStoreIsCurrent(index);
+  if (absl::IsFailedPrecondition(store_status)) log->may_be_outdated = true;
+  RETURN_IF_ERROR(store_status);
+  ASSIGN_OR_RETURN(const LogEnd end, FindEnd(*log, *catalog_->GetIndexRecord(index)));
+  if (!end.loss.ok()) log->may_be_outdated = true;
+  if (!end.is_exact) return end.loss;
+  heads_.RaiseHead(index, end.range.head_revision);
+  return end.range;
+}
+
+absl::StatusOr<v1::RepairLogResponse> LogLeader::RepairLog(const std::string& index,
+                                                           bool accepts_backup) {
+  ASSIGN_OR_RETURN(const uint64_t term, catalog_->GetTerm());
+  v1::RepairLogResponse response;
+  response.set_revision(catalog_->GetIndexRecord(index)->min_revision());
+  if (!catalog_->GetIndexRecord(index)->has_writes()) return response;
+  ASSIGN_OR_RETURN(Log* const log, LockAndGetLog(index));
+  if (!accepts_backup) RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
+  std::unique_lock writer_lock(log->writer_mutex);
+  RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
+  writer_lock.unlock();
+
+  // The record is read later, so trimming cannot have passed its trimmed revision.
+  ASSIGN_OR_RETURN(const uint64_t start_revision, log->stored.FindStartRevision());
+  const uint64_t first_revision =
+      FindFirstNeededRevision(*catalog_->GetIndexRecord(index), start_revision);
+  ASSIGN_OR_RETURN(const FilledGaps gaps, FillGaps(log->stored, first_revision, term));
+
+  writer_lock.lock();
+  if (gaps.last_lost_revision != 0) {
+    spdlog::warn("giving up lost writes of index {} up to revision {}", index,
+                 gaps.last_lost_revision);
+    log->writer = nullptr;
+    log->may_be_outdated = true;
+    RETURN_IF_ERROR(AnnounceLostWrites(log->stored, gaps.last_lost_revision, term));
+    RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
+  }
+  response.mutable_lost_ranges()->Add(gaps.ranges.begin(), gaps.ranges.end());
+  response.set_revision(log->head_revision);
+  return response;
+}
+
+std::vector<std::string> LogLeader::ListLossErrors() {
+  std::vector<std::string> errors;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, log] : logs_) {
+    if (absl::IsDataLoss(log.refresh_status) && !IsDropped(*catalog_->GetIndexRecord(index))) {
+      errors.emplace_back(log.refresh_status.message());
+    }
+  }
+  return errors;
 }
 
 absl::Status LogLeader::PrepareAppend(Log& log) {
@@ -255,13 +375,16 @@ std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log,
 }
 
 void LogLeader::PublishHead(Log& log) {
-  if (log.writer == nullptr) return;
-  log.head_revision = log.writer->head_revision();
+  if (log.writer == nullptr && log.head_revision == 0) return;
   pb::LogUpdate update;
+  if (log.writer != nullptr && log.writer->head_revision() > 0) {
+    heads_.RaiseHead(log.stored.index(), log.writer->head_revision());
+    log.head_revision = std::max(log.head_revision.load(), log.writer->head_revision());
+    update.set_segment(log.writer->TakeNewestSegment());
+  }
   update.set_index(log.stored.index());
   update.set_head_revision(log.head_revision);
   update.set_is_verified(log.is_verified);
-  update.set_segment(log.writer->TakeNewestSegment());
   feed_.PublishUpdate(std::move(update));
 }
 
@@ -274,19 +397,19 @@ absl::Status LogLeader::DiscardRecordsIfDropped(const std::string& index) {
   };
   RETURN_IF_ERROR(catalog_->GetTerm().status());
   if (!find_dropped_version()) return absl::OkStatus();
-  std::unique_lock lock(mutex_);
-  if (is_stopped_) return CreateStoppedError();
-  Log& log = GetLog(index);
-  lock.unlock();
+  ASSIGN_OR_RETURN(Log* const log, LockAndGetLog(index));
 
-  const std::lock_guard writer_lock(log.writer_mutex);
+  const std::lock_guard writer_lock(log->writer_mutex);
   // The index may have been created and written while this thread waited.
   const std::optional<uint64_t> dropped_version = find_dropped_version();
-  if (!dropped_version || dropped_version == log.discarded_version) return absl::OkStatus();
-  RETURN_IF_ERROR(OpenWriter(log));
-  RETURN_IF_ERROR(log.writer->DiscardRecords(restart_revision));
-  log.discarded_version = dropped_version;
-  PublishHead(log);
+  if (!dropped_version) return absl::OkStatus();
+  RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
+  ASSIGN_OR_RETURN(const LogEnd end, FindEnd(*log, *catalog_->GetIndexRecord(index)));
+  if (dropped_version == log->discarded_version && end.loss.ok()) return absl::OkStatus();
+  RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
+  RETURN_IF_ERROR(log->writer->DiscardRecords(restart_revision));
+  log->discarded_version = dropped_version;
+  PublishHead(*log);
   return absl::OkStatus();
 }
 
@@ -317,7 +440,8 @@ absl::Status LogLeader::ConfirmLeadership() {
 
 bool LogLeader::NeedsRefresh(const Log& log) const {
   return log.may_be_outdated || (!log.is_verified && GetLeaseTime() >= verification_time_) ||
-         feed_.GetReport(log.stored.index()).known_revision() > log.head_revision;
+         std::max(feed_.GetReport(log.stored.index()).known_revision(),
+                  catalog_->GetIndexRecord(log.stored.index())->min_revision()) > log.head_revision;
 }
 
 void LogLeader::MaintainLogs() {

@@ -26,7 +26,9 @@
 #include "rpc/grpc/leader_scoped.h"
 #include "rpc/security.h"
 #include "util/periodic_thread.h"
+#include "writelog/head_record.h"
 #include "writelog/log_feed.h"
+#include "writelog/log_repair.h"
 #include "writelog/log_writer.h"
 
 namespace flashvec {
@@ -45,6 +47,13 @@ class LogCatalog {
   virtual std::vector<std::string> ListIndexesWithWrites() = 0;
   // Returns OK once every node that serves knows IndexRecord.has_writes.
   virtual absl::Status EnableWrites(const std::string& index) = 0;
+  // Does no I/O.
+  virtual size_t CountRunningNodes() = 0;
+  // See head_record.h.
+  virtual absl::StatusOr<pb::LogHeads> ReadHeads() = 0;
+  virtual absl::Status WriteHeads(const pb::LogHeads& heads) = 0;
+  // Returns FAILED_PRECONDITION while the store is a backup of `index` that has not been adopted.
+  virtual absl::Status CheckStoreIsCurrent(const std::string& index) = 0;
 };
 
 // Exists for one term. Thread-safe.
@@ -68,6 +77,16 @@ class LogLeader {
   // Makes the log empty if `index` has one and is dropped. Blocks.
   absl::Status DiscardRecordsIfDropped(const std::string& index);
 
+  // Like ReadLogRange, but includes a lost end if its extent is known, and records the head, which
+  // may become a base revision. `index` has writes. Blocks.
+  absl::StatusOr<LogRange> ReadRange(const std::string& index);
+  // See AdminService. `accepts_backup` skips LogCatalog::CheckStoreIsCurrent. Blocks.
+  absl::StatusOr<v1::RepairLogResponse> RepairLog(const std::string& index, bool accepts_backup);
+  // One message for each log that refuses writes because it has lost objects.
+  std::vector<std::string> ListLossErrors();
+  // Writes the heads to etcd at once, for the next leader. Blocks.
+  absl::Status StoreHeads() { return heads_.StoreHeads(); }
+
  private:
   struct QueuedCall {
     pb::AppendRequest request;
@@ -86,14 +105,15 @@ class LogLeader {
     size_t queued_bytes = 0;
     bool needs_refresh = false;
     bool is_scheduled = false;
+    // Of the last refresh.
+    absl::Status refresh_status;
 
     // Held during requests to the store, and for the members below.
     std::mutex writer_mutex;
     std::unique_ptr<LogWriter> writer;
     // IndexRecord.last_dropped_version when the records were last discarded.
     std::optional<uint64_t> discarded_version;
-    absl::Status logged_status;
-    // These may be read without the mutex.
+    // These may be read without the mutex. The head may be lost.
     std::atomic<uint64_t> head_revision = 0;
     std::atomic<bool> is_verified = false;
     // Until the first refresh, and after a commit with an unknown outcome.
@@ -105,7 +125,9 @@ class LogLeader {
   void ScheduleLog(Log& log);
   static std::vector<QueuedCall> TakeBatch(Log& log);
 
+  absl::StatusOr<Log*> LockAndGetLog(const std::string& index);
   bool NeedsRefresh(const Log& log) const;
+  absl::StatusOr<LogEnd> FindEnd(const Log& log, const pb::IndexRecord& record);
   void ProcessLog(Log& log, bool may_append);
   void FailQueuedCalls(TimePoint max_deadline, const absl::Status& error);
   absl::Status ConfirmLeadership();
@@ -113,7 +135,8 @@ class LogLeader {
 
   // These require `log.writer_mutex`.
   absl::Status OpenWriter(Log& log);
-  absl::Status RefreshLog(Log& log);
+  absl::Status RefreshLog(Log& log, bool accepts_loss = false);
+  absl::Status OpenLog(Log& log, bool accepts_loss);
   absl::Status PrepareAppend(Log& log);
   std::vector<absl::StatusOr<uint64_t>> AppendBatch(Log& log, std::span<QueuedCall> batch);
   void PublishHead(Log& log);
@@ -121,7 +144,9 @@ class LogLeader {
   ObjectStore& store_;
   const std::shared_ptr<LogCatalog> catalog_;
   const LeaseTime verification_time_ = GetLeaseTime() + kFencingDelay;
+  const TimePoint start_time_ = Clock::now();
   LogFeed feed_;
+  HeadRecord heads_;
 
   std::mutex mutex_;
   bool is_stopped_ = false;

@@ -49,6 +49,23 @@ class FakeCatalog final : public LogCatalog {
     return absl::OkStatus();
   }
 
+  size_t CountRunningNodes() override { return node_count; }
+  absl::StatusOr<pb::LogHeads> ReadHeads() override {
+    const std::lock_guard lock(mutex);
+    return heads;
+  }
+  absl::Status WriteHeads(const pb::LogHeads& new_heads) override {
+    const std::lock_guard lock(mutex);
+    heads = new_heads;
+    return absl::OkStatus();
+  }
+  absl::Status CheckStoreIsCurrent(const std::string& /*index*/) override {
+    return absl::OkStatus();
+  }
+
+  std::mutex mutex;
+  pb::LogHeads heads;
+  std::atomic<size_t> node_count = 0;
   std::atomic<uint64_t> term = 0;
   std::atomic<bool> is_leader = true;
   std::atomic<bool> has_writes = false;
@@ -252,6 +269,19 @@ TEST_F(LogServiceTest, ASubscriptionStopsAtAMissingSegmentUntilItReturns) {
   EXPECT_FALSE(subscriber->HasCaughtUp());
   ASSERT_OK(store_.WriteIfAbsent(key, bytes));
   EXPECT_THAT(subscriber.WaitForIds(3), ElementsAre(1, 2, 3));
+}
+
+TEST_F(LogServiceTest, ANewLeaderWaitsForTheReportOfANodeBeforeItWrites) {
+  ASSERT_OK(AppendId(2));
+  Subscriber subscriber(follower_);
+  subscriber.WaitForIds(2);
+  EndTerm();
+  leaders_.clear();
+  catalog_->heads.Clear();
+  catalog_->node_count = 1;
+  ASSERT_OK(store_.Delete(store_.List("log/items/segments").value().front().key));
+  StartTerm(first_);
+  EXPECT_THAT(AppendId(3), IsError(StatusCode::kDataLoss, "a node has revision 2"));
 }
 
 TEST_F(LogServiceTest, ADroppedIndexPassesNoWriteToItsSuccessor) {

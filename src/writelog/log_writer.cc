@@ -173,7 +173,11 @@ absl::Status TrimLog(const StoredLog& log, uint64_t revision) {
     }
     pb::LogSegment marker = CreateSegmentAfter(start, term.value_or(0));
     history.StoreEntries({}, marker);
-    RETURN_IF_ERROR(log.CreateStartMarker(marker));
+    // The log may have filled the store.
+    if (absl::Status status = log.CreateStartMarker(marker); !status.ok()) {
+      if (!log.TruncateSegmentsBelow(start.revision).ok()) return status;
+      RETURN_IF_ERROR(log.CreateStartMarker(marker));
+    }
   }
   return log.DeleteTrimmedObjects();
 }

@@ -150,11 +150,14 @@ TEST_F(LogWriterTest, DetectsEveryDamagedByte) {
   }
 }
 
-TEST_F(LogWriterTest, TrimmingRemovesADamagedSegment) {
+TEST_F(LogWriterTest, ADamagedSegmentFailsOnlyItsReadersUntilItIsTrimmed) {
   FlipBit(4, kSegmentHeaderBytes);
-  EXPECT_THAT(AppendId(writer_, 7), IsError(StatusCode::kDataLoss, GetKey(4)));
-  ASSERT_OK(TrimLog(log_, 6));
   EXPECT_EQ(AppendId(writer_, 7).value(), 7);
+  EXPECT_THAT(ReadIds(store_, 0, 7), IsError(StatusCode::kDataLoss, GetKey(4)));
+  ASSERT_OK(TrimLog(log_, 6));
+  EXPECT_THAT(ReadIds(store_, 6, 7).value(), ElementsAre(7));
+  LogWriter next_writer(log_, 3);
+  for (const uint64_t id : {1, 2, 3, 5, 6, 7, 8}) EXPECT_EQ(AppendId(next_writer, id).value(), id);
 }
 
 TEST_F(LogWriterTest, DiscardingForgetsRequestsAndFencesEarlierLeaders) {

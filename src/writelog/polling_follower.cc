@@ -43,6 +43,10 @@ struct PollingFollower::Subscription : std::enable_shared_from_this<Subscription
   SubscriptionOptions options;
   // Used only by the running delivery.
   LogCursor cursor{options.after_revision};
+  const uint64_t base_revision = options.after_revision;
+  // Log::head_revision at the first delivery. The repairs up to it precede every read.
+  std::optional<uint64_t> initial_head_revision;
+  std::atomic<uint64_t> applied_record_count = 0;
 
   // These require PollingFollower::mutex_ for a change.
   FreshnessTracker freshness{options.current_time};
@@ -89,9 +93,16 @@ class PollingFollower::SubscriptionHandle final : public LogSubscription {
     return subscription_->log.head_revision;
   }
 
+  uint64_t GetAppliedRecordCount() const override { return subscription_->applied_record_count; }
+
   absl::Status GetError() const override {
     const std::lock_guard lock(follower_.mutex_);
-    return subscription_->error.ok() ? subscription_->log.head_error : subscription_->error;
+    if (!subscription_->error.ok()) return subscription_->error;
+    const Log& log = subscription_->log;
+    // A version that has the lost writes loads once the leader has verified the head.
+    const bool awaits_leader = log.head_revision > 0 && absl::IsDataLoss(log.head_error) &&
+                               subscription_->applied_revision >= log.head_revision;
+    return awaits_leader ? absl::UnavailableError(log.head_error.message()) : log.head_error;
   }
 
  private:
@@ -107,9 +118,11 @@ auto PollingFollower::Log::FindSegment(uint64_t revision) const
   return is_found ? entry : segments.end();
 }
 
-PollingFollower::PollingFollower(ObjectStore& store, LogClient& client)
+PollingFollower::PollingFollower(ObjectStore& store, LogClient& client,
+                                 RecordedHeadReader read_recorded_head)
     : store_(store),
       client_(client),
+      read_recorded_head_(std::move(read_recorded_head)),
       apply_pool_(std::max<size_t>(GetAvailableCpuCount(), 4)),
       store_pool_(kStoreThreadCount),
       maintenance_thread_(kMaintenanceInterval, [this] { MaintainLogs(); }),
@@ -150,13 +163,16 @@ absl::StatusOr<uint64_t> PollingFollower::ReadHeadRevision(const std::string& in
   const LeaseTime start_time = GetLeaseTime();
   std::unique_lock lock(mutex_);
   Log& log = GetLog(index);
+  const bool is_first_observation = log.observation_time == LeaseTime::min();
   lock.unlock();
+  const uint64_t recorded_revision =
+      is_first_observation && read_recorded_head_ ? read_recorded_head_(index) : 0;
   const absl::StatusOr<LogHead> head = log.stored.ReadHead();
   lock.lock();
   SetHeadError(log, head.status());
   if (!head.ok()) return head.status();
   if (head->end.revision > log.head_revision) log.growth_time = start_time;
-  ObserveHead(log, head->end.revision, start_time);
+  ObserveHead(log, std::max(head->end.revision, recorded_revision), start_time);
   return log.head_revision;
 }
 
@@ -245,6 +261,7 @@ void PollingFollower::StartDelivery(const std::shared_ptr<Subscription>& subscri
       absl::IsAborted(subscription->error)) {
     return;
   }
+  if (!subscription->initial_head_revision) subscription->initial_head_revision = log.head_revision;
   std::vector<std::shared_ptr<const Segment>> segments;
   const auto first = log.FindSegment(subscription->applied_revision);
   for (auto entry = first; entry != log.segments.end() &&
@@ -283,6 +300,11 @@ void PollingFollower::ApplySegments(Subscription& subscription,
   std::vector<const pb::WriteRecord*> records;
   double row_count = 0;
   for (const std::shared_ptr<const Segment>& segment : segments) {
+    if (segment->message.last_lost_revision() > subscription.base_revision &&
+        segment->end.revision > subscription.initial_head_revision) {
+      status = absl::AbortedError("a repair has given up writes that may have been applied");
+      break;
+    }
     const auto new_records = subscription.cursor.Advance(*segment);
     status = new_records.status();
     if (!status.ok()) break;
@@ -300,7 +322,13 @@ void PollingFollower::ApplySegments(Subscription& subscription,
   subscription.seconds_per_row = (subscription.seconds_per_row * kMaxAppliedRowCount + seconds) /
                                  (kMaxAppliedRowCount + row_count);
   subscription.applied_revision = subscription.cursor.revision();
+  subscription.applied_record_count += records.size();
   subscription.is_delivering = false;
+  if (absl::IsAborted(status)) {
+    // The next subscription must not apply lost segments either.
+    subscription.log.segments.clear();
+    subscription.log.segment_bytes = 0;
+  }
   if (!status.ok()) subscription.retry_time = Clock::now() + kReadRetryDelay;
   if (std::exchange(subscription.error, status).code() != status.code()) {
     if (!status.ok()) {
@@ -338,6 +366,7 @@ void PollingFollower::AcceptResponse(const pb::PollLogsResponse& response, bool 
     for (auto& [index, log] : logs_) {
       log.leader_revision = 0;
       log.is_verified = false;
+      changed_logs_.insert(&log);
     }
   }
   for (const pb::LogUpdate& update : response.updates()) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -24,8 +25,12 @@ namespace flashvec {
 
 class PollingFollower final : public LogFollower {
  public:
+  // Returns a committed revision of the index that the store may have lost, or 0. May block.
+  using RecordedHeadReader = std::function<uint64_t(const std::string& index)>;
+
   // Sends nothing until the first subscription. The references must outlive the object.
-  PollingFollower(ObjectStore& store, LogClient& client);
+  PollingFollower(ObjectStore& store, LogClient& client,
+                  RecordedHeadReader read_recorded_head = nullptr);
   ~PollingFollower() override;
 
   std::unique_ptr<LogSubscription> Subscribe(SubscriptionOptions options) override;
@@ -93,6 +98,7 @@ class PollingFollower final : public LogFollower {
 
   ObjectStore& store_;
   LogClient& client_;
+  const RecordedHeadReader read_recorded_head_;
 
   std::mutex mutex_;
   SteadyConditionVariable log_added_;

@@ -12,21 +12,21 @@
 namespace flashvec {
 namespace {
 
-// Returns the segment that contains `revision`, or the start marker if that is trimmed.
+// Returns the segment that contains `revision`, or the start marker if that is trimmed. In place of
+// a lost object it returns the last intact one before it, so that only the lost calls are
+// forgotten.
 absl::StatusOr<Segment> ReadCoveringSegment(const StoredLog& log, uint64_t revision) {
-  if (revision == 0) return log.ReadStartMarker();
-  ASSIGN_OR_RETURN(const auto objects, log.ListSegments(revision - 1, 1));
-  absl::Status status;
-  if (!objects.empty()) {
+  while (revision > 0) {
+    ASSIGN_OR_RETURN(const auto objects, log.ListSegments(revision - 1, 1));
+    if (objects.empty()) break;
     absl::StatusOr<std::vector<Segment>> segments = log.ReadSegments(objects);
-    if (segments.ok() && segments->front().end.revision >= revision) {
-      return std::move(segments->front());
-    }
-    status = segments.status();
+    if (absl::IsOutOfRange(segments.status())) break;
+    if (segments.ok()) return std::move(segments->front());
+    if (!absl::IsDataLoss(segments.status())) return segments.status();
+    revision = objects.front().previous_revision;
   }
-  if (status.ok()) status = log.CreateMissingRecordError(revision - 1);
-  if (absl::IsOutOfRange(status)) return log.ReadStartMarker();
-  return status;
+  absl::StatusOr<Segment> marker = log.ReadStartMarker();
+  return absl::IsDataLoss(marker.status()) ? Segment() : marker;
 }
 
 RequestEntry ReadEntry(const pb::RequestEntries& requests, int index) {

@@ -9,7 +9,6 @@
 #include <absl/strings/str_replace.h>
 
 #include "util/parallel.h"
-#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -62,9 +61,26 @@ absl::StatusOr<std::vector<SegmentObject>> StoredLog::ListSegments(uint64_t revi
 absl::StatusOr<SegmentObject> StoredLog::FindStartMarker() const {
   ASSIGN_OR_RETURN(const auto markers, ListObjects(kMarkers, UINT64_MAX, 1));
   if (!markers.empty()) return markers.front();
-  return absl::DataLossError(absl::StrCat("the write log of index ", index_,
-                                          " is missing: the store has no object below ",
-                                          GetPrefix(kMarkers)));
+  return CreateLossError("is missing: the store has no object below " + GetPrefix(kMarkers));
+}
+
+absl::StatusOr<uint64_t> StoredLog::FindStartRevision() const {
+  ASSIGN_OR_RETURN(const SegmentObject marker, FindStartMarker());
+  return marker.previous_revision;
+}
+
+absl::Status StoredLog::CreateLossError(std::string_view predicate) const {
+  return absl::DataLossError(
+      absl::StrCat("the write log of index ", index_, " ", predicate,
+                   "; restore its objects, build a current export with --as-of-revision, or give "
+                   "up the lost writes with `flashvec repair-log ",
+                   index_, "`"));
+}
+
+absl::Status StoredLog::CreateDamageError(const SegmentObject& object,
+                                          const absl::Status& cause) const {
+  return CreateLossError(
+      absl::StrCat("has the damaged object ", object.info.key, ": ", cause.message()));
 }
 
 absl::Status StoredLog::CheckNotTrimmed(uint64_t revision) const {
@@ -77,13 +93,13 @@ absl::Status StoredLog::CheckNotTrimmed(uint64_t revision) const {
 
 absl::Status StoredLog::CreateMissingRecordError(uint64_t revision) const {
   RETURN_IF_ERROR(CheckNotTrimmed(revision));
-  return absl::DataLossError(absl::StrCat("the write log of index ", index_,
-                                          " lacks the segment after revision ", revision,
-                                          ", such as ", GetKey(kSegments, revision)));
+  return CreateLossError(absl::StrCat("lacks the segment after revision ", revision, ", such as ",
+                                      GetKey(kSegments, revision)));
 }
 
 absl::StatusOr<std::string> StoredLog::ReadBytes(const SegmentObject& object, uint64_t size) const {
   absl::StatusOr<std::string> bytes = store_.ReadRange(object.info.key, 0, size);
+  if (absl::IsDataLoss(bytes.status())) return CreateDamageError(object, bytes.status());
   if (!absl::IsNotFound(bytes.status())) return bytes;
   return absl::UnavailableError(absl::StrCat("object ", object.info.key, " has just been deleted"));
 }
@@ -94,15 +110,21 @@ absl::StatusOr<Segment> StoredLog::ReadObject(const SegmentObject& object) const
   if (segment.ok() && segment->message.previous_revision() != object.previous_revision) {
     segment = absl::DataLossError("the segment belongs to another key");
   }
-  RETURN_IF_ERROR(AddContext(segment.status(), "object " + object.info.key));
+  if (!segment.ok()) return CreateDamageError(object, segment.status());
   return segment;
 }
 
-absl::StatusOr<std::vector<Segment>> StoredLog::ReadSegments(
+std::vector<absl::StatusOr<Segment>> StoredLog::ReadObjects(
     std::span<const SegmentObject> objects) const {
   std::vector<absl::StatusOr<Segment>> results(objects.size());
   RunInParallel(objects.size(), store_.is_remote() ? kParallelRequestCount : 1,
                 [&](size_t i) { results[i] = ReadObject(objects[i]); });
+  return results;
+}
+
+absl::StatusOr<std::vector<Segment>> StoredLog::ReadSegments(
+    std::span<const SegmentObject> objects) const {
+  std::vector<absl::StatusOr<Segment>> results = ReadObjects(objects);
   RETURN_IF_ERROR(CheckNotTrimmed(objects.front().previous_revision));
   RETURN_IF_ERROR(results.front().status());
   std::vector<Segment> segments;
@@ -129,7 +151,7 @@ absl::StatusOr<LogHead> StoredLog::ReadHead() const {
   }
   RETURN_IF_ERROR(bytes.status());
   const absl::StatusOr<SegmentHeader> header = DecodeSegmentHeader(*bytes);
-  RETURN_IF_ERROR(AddContext(header.status(), "object " + newest.front().info.key));
+  if (!header.ok()) return CreateDamageError(newest.front(), header.status());
   return LogHead{marker.previous_revision, header->end};
 }
 
@@ -145,6 +167,21 @@ absl::Status StoredLog::CreateStartMarker(const pb::LogSegment& marker) const {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
+absl::Status StoredLog::ReplaceSegment(uint64_t previous_revision, std::string_view bytes) const {
+  return store_.Write(GetKey(kSegments, previous_revision), bytes);
+}
+
+absl::Status StoredLog::ResetStart(uint64_t revision) const {
+  pb::LogSegment marker;
+  marker.set_previous_revision(revision);
+  RETURN_IF_ERROR(CreateStartMarker(marker));
+  ASSIGN_OR_RETURN(const auto markers, ListObjects(kMarkers, UINT64_MAX, kDeletionBatchSize));
+  for (const SegmentObject& object : markers) {
+    if (object.previous_revision > revision) RETURN_IF_ERROR(store_.Delete(object.info.key));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status StoredLog::CreateLog() const { return CreateStartMarker({}); }
 
 absl::Status StoredLog::CheckConditionalWrites() const {
@@ -158,16 +195,32 @@ absl::Status StoredLog::CheckConditionalWrites() const {
       "supports conditional writes");
 }
 
-absl::Status StoredLog::DeleteObjectsBelow(std::string_view kind, uint64_t revision) const {
+absl::Status StoredLog::VisitObjectsBelow(
+    std::string_view kind, uint64_t revision,
+    absl::FunctionRef<absl::Status(const ObjectInfo&)> visit) const {
   while (revision > 0) {
     ASSIGN_OR_RETURN(const auto objects, ListObjects(kind, revision - 1, kDeletionBatchSize));
     std::vector<absl::Status> results(objects.size());
     RunInParallel(objects.size(), store_.is_remote() ? kParallelRequestCount : 1,
-                  [&](size_t i) { results[i] = store_.Delete(objects[i].info.key); });
+                  [&](size_t i) { results[i] = visit(objects[i].info); });
     for (const absl::Status& result : results) RETURN_IF_ERROR(result);
     revision = objects.size() < kDeletionBatchSize ? 0 : objects.back().previous_revision;
   }
   return absl::OkStatus();
+}
+
+absl::Status StoredLog::DeleteObjectsBelow(std::string_view kind, uint64_t revision) const {
+  return VisitObjectsBelow(kind, revision,
+                           [&](const ObjectInfo& object) { return store_.Delete(object.key); });
+}
+
+absl::Status StoredLog::TruncateSegmentsBelow(uint64_t revision) const {
+  ASSIGN_OR_RETURN(const auto last, ListSegments(revision - 1, 1));
+  if (last.empty()) return absl::OkStatus();
+  return VisitObjectsBelow(
+      kSegments, last.front().previous_revision, [&](const ObjectInfo& object) {
+        return object.size == 0 ? absl::OkStatus() : store_.Write(object.key, "");
+      });
 }
 
 // The previous marker stays, for a listing of a directory that began before the newest was created.

@@ -14,6 +14,7 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "storage/objects/object_store.h"
@@ -46,6 +47,8 @@ class StoredLog {
 
   absl::StatusOr<LogHead> ReadHead() const;
   absl::StatusOr<Segment> ReadStartMarker() const;
+  // Also succeeds if the marker is damaged.
+  absl::StatusOr<uint64_t> FindStartRevision() const;
 
   // Up to `max_count` of the segments whose previous revision is at most `revision`, newest first.
   absl::StatusOr<std::vector<SegmentObject>> ListSegments(uint64_t revision,
@@ -53,6 +56,11 @@ class StoredLog {
   // Reads `objects`, which are ascending and not empty, in parallel. After a failure it returns
   // the segments before it, if there are any.
   absl::StatusOr<std::vector<Segment>> ReadSegments(std::span<const SegmentObject> objects) const;
+  // These two do not check that the segments are above the start marker.
+  absl::StatusOr<Segment> ReadObject(const SegmentObject& object) const;
+  std::vector<absl::StatusOr<Segment>> ReadObjects(std::span<const SegmentObject> objects) const;
+  // DATA_LOSS that names the log, `predicate` and the remedies.
+  absl::Status CreateLossError(std::string_view predicate) const;
   // The error for a log that lacks the record after `revision`.
   absl::Status CreateMissingRecordError(uint64_t revision) const;
 
@@ -62,6 +70,13 @@ class StoredLog {
   // Moves the start to the beginning of `marker`, unless it is higher.
   absl::Status CreateStartMarker(const pb::LogSegment& marker) const;
   absl::Status DeleteTrimmedObjects() const;
+  // Frees space for a start marker at `revision`: replaces the segments below it, except the last,
+  // by empty objects. Their keys stay taken.
+  absl::Status TruncateSegmentsBelow(uint64_t revision) const;
+
+  // Only for log_repair.h, since these two fence no writer. The second also lowers the start.
+  absl::Status ReplaceSegment(uint64_t previous_revision, std::string_view bytes) const;
+  absl::Status ResetStart(uint64_t revision) const;
 
  private:
   std::string GetPrefix(std::string_view kind) const;
@@ -71,7 +86,10 @@ class StoredLog {
   absl::StatusOr<SegmentObject> FindStartMarker() const;
   absl::Status CheckNotTrimmed(uint64_t revision) const;
   absl::StatusOr<std::string> ReadBytes(const SegmentObject& object, uint64_t size) const;
-  absl::StatusOr<Segment> ReadObject(const SegmentObject& object) const;
+  absl::Status CreateDamageError(const SegmentObject& object, const absl::Status& cause) const;
+  // Calls `visit` in parallel.
+  absl::Status VisitObjectsBelow(std::string_view kind, uint64_t revision,
+                                 absl::FunctionRef<absl::Status(const ObjectInfo&)> visit) const;
   absl::Status DeleteObjectsBelow(std::string_view kind, uint64_t revision) const;
 
   ObjectStore& store_;

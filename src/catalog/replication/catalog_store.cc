@@ -1,5 +1,6 @@
 #include "catalog/replication/catalog_store.h"
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <ranges>
@@ -8,10 +9,12 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/record_migration.h"
+#include "catalog/records.h"
 #include "storage/objects/object_store.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
@@ -74,41 +77,18 @@ absl::StatusOr<std::shared_ptr<Record>> ReadNewerRecord(ObjectStore& store, cons
   return nullptr;
 }
 
-// Returns whether the store had `stored_version` of the record.
-template <typename Record>
-absl::StatusOr<bool> WriteRecord(ObjectStore& store, std::string_view prefix, const Record& record,
-                                 RecordVersion stored_version) {
-  const std::string bytes = record.SerializeAsString();
-  const std::string key = absl::StrCat(prefix, "/", GetObjectName(GetRecordVersion(record), bytes));
-  RETURN_IF_ERROR(store.Write(key, bytes));
-
-  ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store.List(prefix));
-  std::erase_if(objects, [&](const ObjectInfo& object) { return object.key > key; });
-  for (size_t position = 0; position + kKeptObjectCount < objects.size(); ++position) {
-    RETURN_IF_ERROR(store.Delete(objects[position].key));
-  }
-  return std::ranges::any_of(objects, [&](const ObjectInfo& object) {
-    return ParseObjectName(object.key.substr(object.key.rfind('/') + 1)) == stored_version;
-  });
+std::optional<RecordVersion> ParseObjectVersion(const ObjectInfo& object) {
+  return ParseObjectName(object.key.substr(object.key.rfind('/') + 1));
 }
 
-absl::StatusOr<bool> WriteIndexRecord(ObjectStore& store, const pb::IndexRecord& index,
-                                      const CatalogVersion& stored_version) {
-  return WriteRecord(store, absl::StrCat(kIndexPrefix, "/", index.name()), index,
-                     FindRecordVersion(stored_version, index.name()));
+std::string GetIndexPrefix(std::string_view name) { return absl::StrCat(kIndexPrefix, "/", name); }
+
+RecordVersion GetStoredVersion(const pb::IndexRecord& index) {
+  return GetRecordVersion(index.stored_versions());
 }
 
-}  // namespace
-
-absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store) {
-  StoredCatalog catalog;
-  ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store.List(kClusterPrefix));
-  for (const ObjectInfo& object : std::views::reverse(objects)) {
-    ASSIGN_OR_RETURN(auto cluster, ReadNewerRecord<pb::ClusterRecord>(store, object.key,
-                                                                      kClusterRecordName, catalog));
-    if (cluster != nullptr) catalog.records.cluster.record = std::move(cluster);
-  }
-  ASSIGN_OR_RETURN(objects, store.List(kIndexPrefix));
+absl::Status ReadIndexes(ObjectStore& store, std::string_view prefix, StoredCatalog& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(prefix));
   for (const ObjectInfo& object : std::views::reverse(objects)) {
     const std::vector<std::string> components = absl::StrSplit(object.key, '/');
     if (components.size() != 4) continue;
@@ -117,7 +97,127 @@ absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store) {
                      ReadNewerRecord<pb::IndexRecord>(store, object.key, name, catalog));
     if (index != nullptr) catalog.records.indexes[name].record = std::move(index);
   }
+  return absl::OkStatus();
+}
+
+// IsRestoredBackup for the listed `objects` of `index`, which are read only if all are too old.
+absl::StatusOr<bool> AreRestoredBackup(ObjectStore& store, const std::vector<ObjectInfo>& objects,
+                                       const pb::IndexRecord& index) {
+  const auto is_too_old = [&](const ObjectInfo& object) {
+    return ParseObjectVersion(object) < GetStoredVersion(index);
+  };
+  if (objects.empty() || !std::ranges::all_of(objects, is_too_old)) return false;
+  ASSIGN_OR_RETURN(const pb::IndexRecord stored, ReadStoredIndex(store, index.name()));
+  return IsRestoredBackup(store, stored, index);
+}
+
+absl::Status CheckForRestoredIndexes(const std::vector<std::string>& names) {
+  if (names.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "the object store has returned to an earlier state of index ", absl::StrJoin(names, ", "),
+      ", so their builds and writes are refused and no object of theirs is deleted; if a backup "
+      "was "
+      "restored, run `flashvec adopt-store`, and otherwise correct store.uri or its mount"));
+}
+
+// `objects` are those below `prefix`.
+template <typename Record>
+absl::Status WriteRecord(ObjectStore& store, std::string_view prefix, const Record& record,
+                         std::vector<ObjectInfo> objects) {
+  const std::string bytes = record.SerializeAsString();
+  const std::string key = absl::StrCat(prefix, "/", GetObjectName(GetRecordVersion(record), bytes));
+  RETURN_IF_ERROR(store.Write(key, bytes));
+
+  std::erase_if(objects, [&](const ObjectInfo& object) { return object.key >= key; });
+  for (size_t position = 0; position + kKeptObjectCount <= objects.size(); ++position) {
+    RETURN_IF_ERROR(store.Delete(objects[position].key));
+  }
+  return absl::OkStatus();
+}
+
+// Returns whether the store had `stored_version` of the record. Instead of replacing a restored
+// backup, adds the name to `restored_names`.
+absl::StatusOr<bool> WriteIndexRecord(ObjectStore& store, const pb::IndexRecord& index,
+                                      RecordVersion stored_version,
+                                      std::vector<std::string>& restored_names) {
+  const std::string prefix = GetIndexPrefix(index.name());
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(prefix));
+  ASSIGN_OR_RETURN(const bool is_restored, AreRestoredBackup(store, objects, index));
+  if (is_restored) {
+    restored_names.push_back(index.name());
+    return false;
+  }
+  RETURN_IF_ERROR(WriteRecord(store, prefix, index, objects));
+  return std::ranges::count(objects, stored_version, ParseObjectVersion) != 0;
+}
+
+}  // namespace
+
+absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store) {
+  StoredCatalog catalog;
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(kClusterPrefix));
+  for (const ObjectInfo& object : std::views::reverse(objects)) {
+    ASSIGN_OR_RETURN(auto cluster, ReadNewerRecord<pb::ClusterRecord>(store, object.key,
+                                                                      kClusterRecordName, catalog));
+    if (cluster != nullptr) catalog.records.cluster.record = std::move(cluster);
+  }
+  RETURN_IF_ERROR(ReadIndexes(store, kIndexPrefix, catalog));
   return catalog;
+}
+
+absl::StatusOr<pb::IndexRecord> ReadStoredIndex(ObjectStore& store, const std::string& name) {
+  StoredCatalog catalog;
+  RETURN_IF_ERROR(ReadIndexes(store, GetIndexPrefix(name), catalog));
+  return *catalog.records.indexes[name];
+}
+
+pb::StoredVersions DescribeStoredVersions(const pb::IndexRecord& index) {
+  pb::StoredVersions description;
+  description.set_term(index.term());
+  description.set_change_count(index.change_count());
+  // The order of a map is unspecified.
+  uint64_t hash = index.last_dropped_version();
+  for (const auto& [version, record] : index.versions()) hash += MixBits(version);
+  description.set_versions_hash(hash);
+  return description;
+}
+
+absl::StatusOr<bool> IsRestoredBackup(ObjectStore& store, const pb::IndexRecord& stored,
+                                      const pb::IndexRecord& index) {
+  if (GetRecordVersion(stored) >= GetStoredVersion(index) || stored.versions().empty()) {
+    return false;
+  }
+  auto versions = index.versions();
+  versions.insert(stored.versions().begin(), stored.versions().end());
+  for (const auto& [version, record] : versions) {
+    const bool is_listed = stored.versions().contains(version);
+    if (is_listed == index.versions().contains(version)) continue;
+    const absl::Status status = store.Read(GetManifestRef(record).key()).status();
+    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+    if (status.ok() == is_listed) return true;
+  }
+  return false;
+}
+
+absl::Status CheckStoredIndexes(ObjectStore& store, const CatalogRecords& records) {
+  if (records.indexes.empty()) return absl::OkStatus();
+  const std::string prefix = records.indexes.size() == 1
+                                 ? GetIndexPrefix(records.indexes.begin()->first)
+                                 : std::string(kIndexPrefix);
+  ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store.List(prefix));
+  std::map<std::string, std::vector<ObjectInfo>> objects_by_prefix;
+  for (ObjectInfo& object : objects) {
+    std::vector<ObjectInfo>& siblings =
+        objects_by_prefix[object.key.substr(0, object.key.rfind('/'))];
+    siblings.push_back(std::move(object));
+  }
+  std::vector<std::string> restored_names;
+  for (const auto& [name, index] : records.indexes) {
+    ASSIGN_OR_RETURN(const bool is_restored,
+                     AreRestoredBackup(store, objects_by_prefix[GetIndexPrefix(name)], *index));
+    if (is_restored) restored_names.push_back(name);
+  }
+  return CheckForRestoredIndexes(restored_names);
 }
 
 absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& records,
@@ -125,8 +225,11 @@ absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& record
   const pb::CatalogRecords changes = EncodeRecords(records, stored_version);
   if (changes.has_cluster()) return RepairStoredCatalog(store, records, stored_version);
   bool is_intact = true;
+  std::vector<std::string> restored_names;
   for (const pb::IndexRecord& index : changes.indexes()) {
-    ASSIGN_OR_RETURN(const bool had_record, WriteIndexRecord(store, index, stored_version));
+    ASSIGN_OR_RETURN(const bool had_record,
+                     WriteIndexRecord(store, index, FindRecordVersion(stored_version, index.name()),
+                                      restored_names));
     is_intact &= had_record;
   }
   if (is_intact) return absl::OkStatus();
@@ -144,12 +247,16 @@ absl::Status RepairStoredCatalog(ObjectStore& store, const CatalogRecords& recor
     if (ParseObjectName(components.back()) == version) listed_version[name] = version;
   }
   const pb::CatalogRecords changes = EncodeRecords(records, listed_version);
+  std::vector<std::string> restored_names;
   for (const pb::IndexRecord& index : changes.indexes()) {
-    RETURN_IF_ERROR(WriteIndexRecord(store, index, {}).status());
+    RETURN_IF_ERROR(WriteIndexRecord(store, index, {}, restored_names).status());
   }
   // Last, so that a copy with a cluster id has every record from before its assignment.
-  if (!changes.has_cluster()) return absl::OkStatus();
-  return WriteRecord(store, kClusterPrefix, changes.cluster(), {}).status();
+  if (changes.has_cluster()) {
+    ASSIGN_OR_RETURN(const auto cluster_objects, store.List(kClusterPrefix));
+    RETURN_IF_ERROR(WriteRecord(store, kClusterPrefix, changes.cluster(), cluster_objects));
+  }
+  return CheckForRestoredIndexes(restored_names);
 }
 
 }  // namespace flashvec

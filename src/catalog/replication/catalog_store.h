@@ -31,9 +31,22 @@ struct StoredCatalog {
 };
 
 absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store);
+// The newest intact object of one index, or an empty record.
+absl::StatusOr<pb::IndexRecord> ReadStoredIndex(ObjectStore& store, const std::string& name);
+
+// For IndexRecord.stored_versions, once the store holds `index`.
+pb::StoredVersions DescribeStoredVersions(const pb::IndexRecord& index);
+// Whether `stored`, the record in `store`, is older than one that it has held, and the store's
+// versions are also those of that time. It may then have objects that `index` counts as garbage.
+absl::StatusOr<bool> IsRestoredBackup(ObjectStore& store, const pb::IndexRecord& stored,
+                                      const pb::IndexRecord& index);
+// Returns FAILED_PRECONDITION, with the operator's next step, if that holds for an index of
+// `records`.
+absl::Status CheckStoredIndexes(ObjectStore& store, const CatalogRecords& records);
 
 // Writes the records that are newer than in `stored_version`, and deletes their oldest objects.
 // Lists only those records, unless one is new, is the cluster's or was lost: it then repairs all.
+// Leaves out the indexes that fail CheckStoredIndexes, and then returns that error.
 absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& records,
                                 const CatalogVersion& stored_version);
 

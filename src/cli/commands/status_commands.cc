@@ -1,5 +1,6 @@
 // status, versions and builds: the commands that only read the controller's state.
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
@@ -34,6 +35,9 @@ absl::StatusOr<CommandResult> RunStatus(const GlobalOptions& global, const NoArg
   }
   for (const std::string& warning : status.warnings()) {
     absl::StrAppend(&result.text, "\nWarning: ", warning, "\n");
+  }
+  if (!status.store_errors().empty()) {
+    result.status = absl::FailedPreconditionError(absl::StrJoin(status.store_errors(), "; "));
   }
   return result;
 }

@@ -18,9 +18,9 @@ constexpr std::chrono::milliseconds kCancellationPollInterval(100);
 
 class AdminService final : public v1::AdminService::Service {
  public:
-  AdminService(const LeaderScoped<FleetManager>& fleet,
+  AdminService(const LeaderScoped<FleetManager>& fleet, const LeaderScoped<LogLeader>& logs,
                std::function<std::vector<std::string>()> get_warnings, const Security& security)
-      : fleet_(fleet), get_warnings_(std::move(get_warnings)), security_(security) {}
+      : fleet_(fleet), logs_(logs), get_warnings_(std::move(get_warnings)), security_(security) {}
 
   grpc::Status GetClusterStatus(grpc::ServerContext* context, const v1::GetClusterStatusRequest*,
                                 v1::ClusterStatus* response) override {
@@ -29,6 +29,10 @@ class AdminService final : public v1::AdminService::Service {
                         ASSIGN_OR_RETURN(v1::ClusterStatus status, fleet.GetClusterStatus());
                         for (const std::string& warning : get_warnings_()) {
                           status.add_warnings(warning);
+                        }
+                        ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
+                        for (const std::string& error : logs->ListLossErrors()) {
+                          status.add_warnings(error);
                         }
                         return status;
                       });
@@ -85,6 +89,27 @@ class AdminService final : public v1::AdminService::Service {
                          v1::IndexInfo* response) override {
     return HandleCommand(*context, drop_calls_, *request, *response,
                          [&](FleetManager& fleet) { return fleet.DropIndex(*request); });
+  }
+
+  grpc::Status RepairLog(grpc::ServerContext* context, const v1::RepairLogRequest* request,
+                         v1::RepairLogResponse* response) override {
+    return HandleCommand(*context, drop_calls_, *request, *response,
+                         [&](FleetManager& fleet) -> absl::StatusOr<v1::RepairLogResponse> {
+                           RETURN_IF_ERROR(fleet.GetIndex(request->index()).status());
+                           ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
+                           return logs->RepairLog(request->index(), /*accepts_backup=*/false);
+                         });
+  }
+
+  grpc::Status AdoptStore(grpc::ServerContext* context, const v1::AdoptStoreRequest* request,
+                          v1::AdoptStoreResponse* response) override {
+    return HandleCommand(*context, drop_calls_, *request, *response,
+                         [&](FleetManager& fleet) -> absl::StatusOr<v1::AdoptStoreResponse> {
+                           ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
+                           return fleet.AdoptStore([&](const std::string& index) {
+                             return logs->RepairLog(index, /*accepts_backup=*/true);
+                           });
+                         });
   }
 
   grpc::Status UpdateDenylist(grpc::ServerContext* context,
@@ -150,6 +175,7 @@ class AdminService final : public v1::AdminService::Service {
   }
 
   const LeaderScoped<FleetManager>& fleet_;
+  const LeaderScoped<LogLeader>& logs_;
   const std::function<std::vector<std::string>()> get_warnings_;
   const Security& security_;
   CommandTracker publish_calls_{64};
@@ -162,9 +188,9 @@ class AdminService final : public v1::AdminService::Service {
 }  // namespace
 
 std::unique_ptr<grpc::Service> CreateAdminService(
-    const LeaderScoped<FleetManager>& fleet, std::function<std::vector<std::string>()> get_warnings,
-    const Security& security) {
-  return std::make_unique<AdminService>(fleet, std::move(get_warnings), security);
+    const LeaderScoped<FleetManager>& fleet, const LeaderScoped<LogLeader>& logs,
+    std::function<std::vector<std::string>()> get_warnings, const Security& security) {
+  return std::make_unique<AdminService>(fleet, logs, std::move(get_warnings), security);
 }
 
 }  // namespace flashvec

@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
+#include "catalog/replication/catalog_store.h"
 #include "catalog/replication/process_location.h"
 #include "control/fleet/publication.h"
 #include "storage/objects/object_store.h"
@@ -408,6 +409,33 @@ absl::StatusOr<Catalog> CatalogLeader::ReadDurableIndexes() {
   ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
   RETURN_IF_ERROR(AcknowledgeChanges().ok() ? editor_.Read().status() : stored_catalog.status());
   return catalog;
+}
+
+absl::Status CatalogLeader::CheckStoreIsCurrent(std::string_view name) {
+  if (name.empty()) {
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    return mirror_.CheckIndexes(catalog);
+  }
+  RETURN_IF_ERROR(editor_.WaitForRecovery());
+  return mirror_.CheckIndexes(sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+    const auto [begin, end] = replica.records().indexes.equal_range(name);
+    return CatalogRecords{.indexes = {begin, end}};
+  }));
+}
+
+void CatalogLeader::RecordStoredVersions(const pb::IndexRecord& index) {
+  const pb::StoredVersions description = DescribeStoredVersions(index);
+  if (description.versions_hash() == index.stored_versions().versions_hash() ||
+      !mirror_.HasStored({{index.name(), GetRecordVersion(index)}})) {
+    return;
+  }
+  const auto record_versions = [&](pb::IndexRecord& record) {
+    if (GetRecordVersion(record.stored_versions()) < GetRecordVersion(description)) {
+      *record.mutable_stored_versions() = description;
+    }
+    return absl::OkStatus();
+  };
+  editor_.EditIndex(index.name(), record_versions, /*may_create=*/true).IgnoreError();
 }
 
 absl::Status CatalogLeader::StoreClusterRecord() {

@@ -49,6 +49,15 @@ class CatalogLeader {
   // Likewise for the cluster record.
   absl::Status StoreClusterRecord();
 
+  // Must precede each deletion of the objects of index `name`, or of any if it is empty. Returns
+  // FAILED_PRECONDITION while the store is a backup that has not been adopted.
+  absl::Status CheckStoreIsCurrent(std::string_view name = "");
+  // That error, as last found. Does no I/O.
+  absl::Status GetRestoreError() { return mirror_.GetRestoreError(); }
+  // Updates IndexRecord.stored_versions if the store holds `index`. Only the detection of a restore
+  // depends on that, so errors are ignored.
+  void RecordStoredVersions(const pb::IndexRecord& index);
+
  private:
   void RunTerm();
   absl::Status RecoverCatalog();

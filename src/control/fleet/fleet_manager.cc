@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/build_catalog.h"
@@ -18,6 +19,7 @@
 #include "control/fleet/node_admin.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/reconcile_loop.h"
+#include "control/fleet/store_adoption.h"
 #include "control/fleet/version_comparison.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
@@ -156,7 +158,9 @@ class EtcdFleetManager final : public FleetManager {
       return AddVersion(record, manifest.version(), version);
     };
     RETURN_IF_ERROR(editor_.EditIndex(manifest.index(), add_version).status());
-    return leader_.StoreIndex(manifest.index()).status();
+    ASSIGN_OR_RETURN(const IndexEntry entry, leader_.StoreIndex(manifest.index()));
+    leader_.RecordStoredVersions(*entry);
+    return absl::OkStatus();
   }
 
   absl::Status PublishAutomatically(const v1::PublishRequest& request,
@@ -191,10 +195,12 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() override {
+    RETURN_IF_ERROR(leader_.CheckStoreIsCurrent());
     // A restore must not bring back a version whose objects the caller then deletes.
     ASSIGN_OR_RETURN(const Catalog catalog, leader_.ReadDurableIndexes());
     std::vector<pb::ObjectRef> manifests;
     for (const auto& [name, index] : catalog.indexes) {
+      leader_.RecordStoredVersions(*index);
       for (const auto& [version, record] : index->versions()) {
         manifests.push_back(GetManifestRef(record));
       }
@@ -213,11 +219,13 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<uint64_t> ReleaseWrites(std::string_view index, uint64_t last_dropped_version,
                                          const LogUsage& usage) override {
+    RETURN_IF_ERROR(leader_.CheckStoreIsCurrent(index));
     const auto release = [&](pb::IndexRecord& record) {
-      if (record.last_dropped_version() == last_dropped_version) {
-        AdvanceTrimmedRevision(options_, usage, record);
-      }
-      return absl::OkStatus();
+      if (record.last_dropped_version() != last_dropped_version) return absl::OkStatus();
+      const uint64_t trimmed_revision = record.trimmed_revision();
+      AdvanceTrimmedRevision(options_, usage, record);
+      return record.trimmed_revision() > trimmed_revision ? CheckServedVersionsAreStored(record)
+                                                          : absl::OkStatus();
     };
     ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(index, release));
     // A restore must not bring back a version whose writes the caller then deletes.
@@ -233,6 +241,12 @@ class EtcdFleetManager final : public FleetManager {
   absl::StatusOr<v1::ClusterStatus> GetClusterStatus() override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     v1::ClusterStatus cluster = DescribeCluster(catalog);
+    for (std::string& warning : ListDamageWarnings(catalog)) {
+      cluster.add_warnings(std::move(warning));
+    }
+    if (const absl::Status error = leader_.GetRestoreError(); !error.ok()) {
+      cluster.add_store_errors(error.message());
+    }
     const std::lock_guard lock(write_report_mutex_);
     write_report_.AddToCluster(cluster);
     return cluster;
@@ -252,12 +266,24 @@ class EtcdFleetManager final : public FleetManager {
     const RequestKey key(sent_request);
     v1::PublishRequest request = sent_request;
     ASSIGN_OR_RETURN(const pb::IndexRecord index, ReadIndexRecord(request.index()));
-    request.set_version(FollowCompactions(index, request.version()));
+    const uint64_t compaction = FollowCompactions(index, request.version());
+    const bool is_compaction_damaged =
+        compaction != request.version() && index.versions().contains(request.version()) &&
+        request.mode() != v1::PUBLISH_MODE_UNLOAD &&
+        IsVersionDamaged(store_, index, compaction, editor_.GetWatchedCopy());
+    if (!is_compaction_damaged) {
+      request.set_version(compaction);
+    } else if (FindCurrentVersion(index, index.versions().at(compaction).summary().model_tag()) ==
+               compaction) {
+      // The two have the same rows, which cannot be counted without the damaged version.
+      request.set_allow_shrink(true);
+    }
     const auto request_publication = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
       ASSIGN_OR_RETURN(
           const VersionComparison comparison,
           CompareWithReplacedVersion(store_, *catalog.indexes.at(request.index()), request));
       return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
+        if (is_compaction_damaged) MarkVersionAsDamaged(record, compaction, request.version());
         return RequestPublication(record, request, comparison);
       });
     };
@@ -283,14 +309,18 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
-    return RunCommand(request, [&](pb::IndexRecord& record, const Catalog& catalog) {
+    const auto unpublish = [&](pb::IndexRecord& record, const Catalog& catalog) {
       // A node of an earlier format would move requests without a tag to the remaining tag.
       if (IsDefaultTag(record, request.model_tag()) && record.tags_size() > 1) {
         RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
       }
       return request.delete_versions() ? DeleteTag(record, request.model_tag())
                                        : UnpublishTag(record, request.model_tag());
-    });
+    };
+    ASSIGN_OR_RETURN(const IndexEntry entry, CommitEdit(request, unpublish));
+    ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
+    leader_.RecordStoredVersions(*entry);
+    return info;
   }
 
   absl::StatusOr<v1::IndexInfo> SetDefaultTag(const v1::SetDefaultTagRequest& request) override {
@@ -334,6 +364,7 @@ class EtcdFleetManager final : public FleetManager {
                        return absl::OkStatus();
                      }));
     ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
+    leader_.RecordStoredVersions(*entry);
     // A repeated request can find a new index, whose first object may be staged.
     if (entry->recent_denied_ids().empty()) DeleteOldDenylists(entry);
     return info;
@@ -351,6 +382,10 @@ class EtcdFleetManager final : public FleetManager {
     return info;
   }
 
+  absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(LogRepair repair_log) override {
+    return flashvec::AdoptStore(leader_, store_, repair_log);
+  }
+
   absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) override {
     return SetNodeDraining(leader_, request);
   }
@@ -360,6 +395,19 @@ class EtcdFleetManager final : public FleetManager {
   }
 
  private:
+  // The version that a missing one has replaced needs its writes in order to be served again.
+  absl::Status CheckServedVersionsAreStored(const pb::IndexRecord& index) {
+    for (const auto& [model_tag, tag] : index.tags()) {
+      if (tag.current_version() == 0) continue;
+      ASSIGN_OR_RETURN(const bool has_objects,
+                       HasAllObjects(store_, index.versions().at(tag.current_version())));
+      if (has_objects) continue;
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "the store lacks objects of the served version %d", tag.current_version()));
+    }
+    return absl::OkStatus();
+  }
+
   // Calls `commit` unless `request` has already changed `index`.
   absl::StatusOr<IndexEntry> CommitOnce(std::string_view index, const RequestKey& request,
                                         absl::FunctionRef<absl::StatusOr<IndexEntry>()> commit) {
@@ -404,6 +452,7 @@ class EtcdFleetManager final : public FleetManager {
 
   void DeleteOldDenylists(const IndexEntry& index) {
     const auto delete_revisions = [this, index] {
+      RETURN_IF_ERROR(leader_.CheckStoreIsCurrent(index->name()));
       denylist_updater_.DeleteOldRevisions(*index);
       return absl::OkStatus();
     };

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
@@ -58,6 +59,9 @@ struct DenylistRevision {
 // It owns the etcd keys under "serving/" and "load/", and the objects under "catalog/".
 class FleetManager {
  public:
+  using LogRepair =
+      absl::FunctionRef<absl::StatusOr<v1::RepairLogResponse>(const std::string& index)>;
+
   // Does no I/O. The references must outlive the result.
   static std::shared_ptr<FleetManager> Start(const FleetOptions& options, EtcdClient& etcd,
                                              LeaderFence fence, ObjectStore& store,
@@ -153,6 +157,7 @@ class FleetManager {
   virtual absl::StatusOr<v1::IndexInfo> DropIndex(const v1::DropIndexRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> UpdateDenylist(
       const v1::UpdateDenylistRequest& request) = 0;
+  virtual absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(LogRepair repair_log) = 0;
   virtual absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) = 0;
   virtual absl::Status RemoveNode(const v1::RemoveNodeRequest& request) = 0;
 };

@@ -626,7 +626,10 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   if (IsDefaultTag(index, model_tag)) index.clear_last_default_version();
   index.mutable_unpublished_tags()->erase(model_tag);
   const uint64_t build_version = GetSummary(index, version).build_version();
-  if (DisplacesRollbackVersion(index, version)) {
+  index.mutable_versions()->at(version).clear_is_damaged();
+  if (tag.current_version() != 0 && index.versions().at(tag.current_version()).is_damaged()) {
+    if (tag.previous_version() == version) tag.clear_previous_version();
+  } else if (DisplacesRollbackVersion(index, version)) {
     tag.set_previous_version(tag.current_version());
     tag.set_is_rolled_back(false);
   }

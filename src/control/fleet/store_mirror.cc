@@ -41,17 +41,13 @@ absl::Status StoreMirror::MirrorNextChange(const std::stop_token& stop_token) {
       return replica.is_established() && replica.shared_version().digest != stored_digest;
     };
     const bool is_idle = !sync_.WaitUntil(has_changed, kRetryInterval, stop_token);
+    if (!GetRestoreError().ok()) repair_time_ = Clock::now();
     if (is_idle && (!repair_time_ || stop_token.stop_requested())) return absl::OkStatus();
     if (cluster_id_ == 0) RETURN_IF_ERROR(ClaimStore());
     const CatalogRecords records = sync_.GetRecords();
     version = GetCatalogVersion(records);
-    if (is_idle || Clock::now() >= repair_time_.value_or(TimePoint::max())) {
-      RETURN_IF_ERROR(RepairStoredCatalog(store_, records, *stored_version_));
-      repair_time_.reset();
-    } else {
-      RETURN_IF_ERROR(WriteStoredCatalog(store_, records, *stored_version_));
-      if (!repair_time_) repair_time_ = Clock::now() + kMaxRepairDelay;
-    }
+    const bool should_repair = is_idle || Clock::now() >= repair_time_.value_or(TimePoint::max());
+    RETURN_IF_ERROR(WriteCatalog(records, should_repair));
   } else {
     if (store_.required_cluster_id() == 0 &&
         sync_.Read(
@@ -63,6 +59,39 @@ absl::Status StoreMirror::MirrorNextChange(const std::stop_token& stop_token) {
   const std::lock_guard lock(mutex_);
   stored_version_ = std::move(version);
   return absl::OkStatus();
+}
+
+absl::Status StoreMirror::WriteCatalog(const CatalogRecords& records, bool should_repair) {
+  const absl::Status status = should_repair ? RepairStoredCatalog(store_, records, *stored_version_)
+                                            : WriteStoredCatalog(store_, records, *stored_version_);
+  if (absl::IsFailedPrecondition(status) || (status.ok() && should_repair)) {
+    const std::lock_guard lock(mutex_);
+    restore_error_ = status;
+  }
+  RETURN_IF_ERROR(status);
+  if (should_repair) {
+    repair_time_.reset();
+  } else if (!repair_time_) {
+    repair_time_ = Clock::now() + kMaxRepairDelay;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StoreMirror::CheckIndexes(const CatalogRecords& records) {
+  absl::Status status = CheckStoredIndexes(store_, records);
+  const std::lock_guard lock(mutex_);
+  if (absl::IsFailedPrecondition(status) && restore_error_.ok()) restore_error_ = status;
+  return status;
+}
+
+absl::Status StoreMirror::GetRestoreError() {
+  const std::lock_guard lock(mutex_);
+  return restore_error_;
+}
+
+bool StoreMirror::HasStored(const CatalogVersion& version) {
+  const std::lock_guard lock(mutex_);
+  return stored_version_ && CoversVersion(*stored_version_, version);
 }
 
 absl::Status StoreMirror::ClaimStore() {
@@ -87,6 +116,7 @@ absl::Status StoreMirror::WaitUntilStored(const CatalogVersion& version, TimePoi
     return stored_version_ && CoversVersion(*stored_version_, version);
   };
   if (version_stored_.WaitUntil(lock, stop_token, deadline, is_stored)) return absl::OkStatus();
+  if (!restore_error_.ok()) return absl::UnavailableError(restore_error_.message());
   return absl::UnavailableError(
       absl::StrCat("the controller cannot copy the catalog to the object store: ",
                    last_status_.ok() ? "the request has timed out" : last_status_.message()));

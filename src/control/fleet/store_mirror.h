@@ -25,6 +25,13 @@ class StoreMirror {
   absl::Status WaitUntilStored(const CatalogVersion& version, TimePoint deadline,
                                const std::stop_token& stop_token);
 
+  bool HasStored(const CatalogVersion& version);
+
+  // CheckStoredIndexes, which must precede every deletion of the objects of `records`. Blocks.
+  absl::Status CheckIndexes(const CatalogRecords& records);
+  // That error, from its discovery until the store has accepted the whole catalog again.
+  absl::Status GetRestoreError();
+
   // The store's owner, or 0 before the first write. A store without one gets a new id.
   uint64_t GetClusterId() const { return cluster_id_; }
   // The result of the last access to the store.
@@ -32,6 +39,7 @@ class StoreMirror {
 
  private:
   absl::Status ClaimStore();
+  absl::Status WriteCatalog(const CatalogRecords& records, bool should_repair);
   absl::Status MirrorNextChange(const std::stop_token& stop_token);
 
   CatalogSync& sync_;
@@ -47,6 +55,8 @@ class StoreMirror {
   // Only the thread changes these. Empty until the store has been read.
   std::optional<CatalogVersion> stored_version_;
   absl::Status last_status_;
+  // Also set by CheckIndexes.
+  absl::Status restore_error_;
 
   std::jthread thread_;
 };

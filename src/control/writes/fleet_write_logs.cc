@@ -1,5 +1,6 @@
 #include "control/writes/fleet_write_logs.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
@@ -17,7 +18,8 @@ namespace {
 
 class FleetLogCatalog final : public LogCatalog {
  public:
-  explicit FleetLogCatalog(std::shared_ptr<FleetManager> fleet) : fleet_(std::move(fleet)) {}
+  FleetLogCatalog(EtcdClient& etcd, std::shared_ptr<FleetManager> fleet)
+      : etcd_(etcd), fleet_(std::move(fleet)) {}
 
   absl::StatusOr<uint64_t> GetTerm() override {
     RETURN_IF_ERROR(leader_.editor().WaitForRecovery());
@@ -56,20 +58,40 @@ class FleetLogCatalog final : public LogCatalog {
     return MakeRetriable(leader_.AcknowledgeChanges());
   }
 
+  size_t CountRunningNodes() override {
+    const Catalog catalog = leader_.editor().GetWatchedCopy();
+    return std::ranges::count_if(
+        catalog.nodes, [&](const auto& node) { return catalog.IsNodeRunning(node.first); });
+  }
+
+  absl::StatusOr<pb::LogHeads> ReadHeads() override { return ReadLogHeads(etcd_); }
+
+  absl::Status WriteHeads(const pb::LogHeads& heads) override {
+    return leader_.editor()
+        .Commit(EtcdTransaction().Put(kLogHeadsKey, heads.SerializeAsString()))
+        .status();
+  }
+
+  absl::Status CheckStoreIsCurrent(const std::string& index) override {
+    return leader_.CheckStoreIsCurrent(index);
+  }
+
  private:
   static absl::Status MakeRetriable(const absl::Status& status) {
     return status.ok() ? status : absl::UnavailableError(status.message());
   }
 
+  EtcdClient& etcd_;
   const std::shared_ptr<FleetManager> fleet_;
   CatalogLeader& leader_ = fleet_->GetCatalogLeader();
 };
 
 }  // namespace
 
-FleetWriteLogs::FleetWriteLogs(ObjectStore& store, const std::shared_ptr<FleetManager>& fleet)
+FleetWriteLogs::FleetWriteLogs(EtcdClient& etcd, ObjectStore& store,
+                               const std::shared_ptr<FleetManager>& fleet)
     : store_(store),
-      catalog_(std::make_shared<FleetLogCatalog>(fleet)),
+      catalog_(std::make_shared<FleetLogCatalog>(etcd, fleet)),
       leader_(std::make_shared<LogLeader>(store, catalog_)) {}
 
 absl::StatusOr<std::shared_ptr<const pb::IndexRecord>> FleetWriteLogs::GetIndexRecord(
@@ -80,13 +102,14 @@ absl::StatusOr<std::shared_ptr<const pb::IndexRecord>> FleetWriteLogs::GetIndexR
 
 absl::StatusOr<LogRange> FleetWriteLogs::GetRange(std::string_view index) {
   ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
-  if (record->has_writes()) return ReadLogRange(store_, index);
+  if (record->has_writes()) return leader_->ReadRange(record->name());
   return LogRange{record->min_revision(), record->min_revision()};
 }
 
 absl::Status FleetWriteLogs::TrimLog(std::string_view index, uint64_t revision) {
   ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
   if (!record->has_writes()) return absl::OkStatus();
+  RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(record->name()));
   return flashvec::TrimLog(StoredLog(store_, index), revision);
 }
 

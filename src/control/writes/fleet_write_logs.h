@@ -11,8 +11,8 @@ namespace flashvec {
 // The write logs of the indexes in the catalog of `fleet`.
 class FleetWriteLogs final : public WriteLogs {
  public:
-  // Does no I/O. `store` must outlive the object.
-  FleetWriteLogs(ObjectStore& store, const std::shared_ptr<FleetManager>& fleet);
+  // Does no I/O. The references must outlive the object.
+  FleetWriteLogs(EtcdClient& etcd, ObjectStore& store, const std::shared_ptr<FleetManager>& fleet);
 
   const std::shared_ptr<LogLeader>& leader() const { return leader_; }
 

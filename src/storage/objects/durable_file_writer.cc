@@ -23,6 +23,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kTemporarySuffix = ".tmp";
+// An NFS client gives such a name to a file that is unlinked while it is open.
+constexpr std::string_view kUnlinkedFilePrefix = ".nfs";
 
 absl::Status MakeErrnoStatus(std::string_view operation, const fs::path& path) {
   const std::error_code error(errno, std::generic_category());
@@ -46,7 +48,10 @@ class DurableFileWriter final : public ObjectWriter {
         file_(std::move(file)),
         may_replace_(may_replace) {}
 
-  ~DurableFileWriter() override { unlink(temporary_path_.c_str()); }
+  ~DurableFileWriter() override {
+    close(file_.Release());
+    unlink(temporary_path_.c_str());
+  }
 
   absl::Status Append(std::string_view bytes) override {
     while (!bytes.empty()) {
@@ -79,7 +84,7 @@ class DurableFileWriter final : public ObjectWriter {
   const fs::path root_;
   const fs::path path_;
   const fs::path temporary_path_;
-  const FileDescriptor file_;
+  FileDescriptor file_;
   const bool may_replace_;
 };
 
@@ -112,10 +117,10 @@ absl::StatusOr<std::vector<ObjectInfo>> ListDurableFiles(const fs::path& root,
   std::error_code error;
   for (fs::directory_iterator entry(root / prefix, error), end; !error && entry != end;
        entry.increment(error)) {
-    std::string key = absl::StrCat(prefix, "/", entry->path().filename().string());
-    if (!key.ends_with(kTemporarySuffix) && (key > after_key || after_key.starts_with(key + "/"))) {
-      keys.insert(std::move(key));
-    }
+    const std::string name = entry->path().filename().string();
+    if (name.ends_with(kTemporarySuffix) || name.starts_with(kUnlinkedFilePrefix)) continue;
+    std::string key = absl::StrCat(prefix, "/", name);
+    if (key > after_key || after_key.starts_with(key + "/")) keys.insert(std::move(key));
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return absl::UnavailableError(

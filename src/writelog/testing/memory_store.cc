@@ -11,6 +11,30 @@ absl::Status MemoryStore::StartRequest() {
   return is_available_ ? absl::OkStatus() : absl::UnavailableError("the store is down");
 }
 
+absl::StatusOr<std::unique_ptr<ObjectWriter>> MemoryStore::Create(std::string_view key) {
+  class Writer final : public ObjectWriter {
+   public:
+    Writer(MemoryStore& store, std::string_view key) : store_(store), key_(key) {}
+
+    absl::Status Append(std::string_view bytes) override {
+      bytes_ += bytes;
+      return absl::OkStatus();
+    }
+    absl::Status Commit() override {
+      const std::lock_guard lock(store_.mutex_);
+      store_.objects_[key_] = bytes_;
+      return absl::OkStatus();
+    }
+
+   private:
+    MemoryStore& store_;
+    const std::string key_;
+    std::string bytes_;
+  };
+  RETURN_IF_ERROR(StartRequest());
+  return std::make_unique<Writer>(*this, key);
+}
+
 absl::Status MemoryStore::WriteIfAbsent(std::string_view key, std::string_view bytes) {
   RETURN_IF_ERROR(StartRequest());
   const std::lock_guard lock(mutex_);

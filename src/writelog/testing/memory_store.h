@@ -16,6 +16,7 @@ namespace flashvec {
 // The operations that a write log uses, in RAM. The others are UNIMPLEMENTED.
 class MemoryStore : public ObjectStore {
  public:
+  absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override;
   absl::Status WriteIfAbsent(std::string_view key, std::string_view bytes) override;
   absl::StatusOr<std::string> ReadRange(std::string_view key, uint64_t offset,
                                         uint64_t size) override;
@@ -29,9 +30,6 @@ class MemoryStore : public ObjectStore {
   }
   absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {
     return ListAfter(prefix, "", SIZE_MAX);
-  }
-  absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
-    return absl::UnimplementedError(key);
   }
   absl::Status DeleteAll(std::string_view prefix) override {
     return absl::UnimplementedError(prefix);

@@ -1,0 +1,29 @@
+# A store that is older than the catalog
+
+The catalog protocol keeps the newest record, so after the restore of a backup it kept etcd's, and garbage collection
+deleted the restored objects of a dropped index. A store that lags is normal, though: `drop` works during its outage.
+
+Options were compared by reasoning.
+
+## Detection
+
+| Option | Verdict |
+| --- | --- |
+| Stop whenever the store's record has a version that the catalog lacks | Stops after every leader that dies during a `drop` |
+| A counter in the store and in etcd | An etcd write for each change, and lost with etcd, which is when backups are restored |
+| Each index record names a state that the store has held | Adopted. Nodes replicate it, and it changes only with the set of versions |
+
+An older record alone is no evidence, because the guarantees cover a restore of only the catalog's objects without an
+operator. The manifests must agree with the older record too.
+
+The check precedes every deletion and every replacement of the stored record, so it also covers a leader that keeps
+running. It cannot see a copy that is still in progress, so the runbook stops the controllers.
+
+## Resolution
+
+Emptying etcd and the state directories would make the backup the newest catalog, but loses the denials since the backup.
+`adopt-store` instead edits the current records, and keeps their denylists. An index that was dropped has lost its
+denylist, and may have been dropped on purpose, so it returns unpublished.
+
+I first left the logs to `repair-log`. The publication of the backup's version was then refused, because its log had a gap.
+`adopt-store` therefore repairs the logs first.

@@ -1,0 +1,324 @@
+#include "control/fleet/store_adoption.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
+
+#include "build/space/space_change.h"
+#include "catalog/build_catalog.h"
+#include "catalog/denylist_record.h"
+#include "catalog/records.h"
+#include "catalog/replication/catalog_store.h"
+#include "control/fleet/publication.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::chrono::seconds kNodeRetryTimeout(10);
+
+bool IsLoadedOnAnyNode(const pb::VersionRecord& version, const Catalog& catalog) {
+  return std::ranges::any_of(catalog.nodes, [&](const auto& node) {
+    return catalog.IsNodeRunning(node.first) &&
+           HasLoadedItem(*node.second, version.summary().manifest_checksum());
+  });
+}
+
+uint64_t GetOriginalVersion(const pb::IndexRecord& index, uint64_t version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  return record.compacted_version() != 0 ? record.original_version() : version;
+}
+
+// The newest of `candidates` that is the served version of `model_tag` in `source`, or differs from
+// it only by compactions. 0 if there is none.
+uint64_t FindEquivalentVersion(const pb::IndexRecord& source, const std::string& model_tag,
+                               const std::set<uint64_t>& candidates) {
+  const uint64_t served_version = FindCurrentVersion(source, model_tag);
+  if (served_version == 0 || candidates.contains(served_version)) return served_version;
+  uint64_t result = 0;
+  for (const uint64_t version : candidates) {
+    if (source.versions().contains(version) &&
+        GetOriginalVersion(source, version) == GetOriginalVersion(source, served_version)) {
+      result = version;
+    }
+  }
+  return result;
+}
+
+// The denials between the backup and the drop are lost, so the index is not served.
+absl::Status UndoDrop(const pb::IndexRecord& stored, pb::IndexRecord& index) {
+  const pb::IndexRecord dropped = std::exchange(index, stored);
+  index.set_term(dropped.term());
+  index.set_change_count(dropped.change_count());
+  index.set_epoch(dropped.epoch() + 1);
+  index.set_last_reserved_version(dropped.last_reserved_version());
+  index.set_denylist_revision(dropped.denylist_revision() + 1);
+  index.set_min_revision(dropped.min_revision());
+  *index.mutable_request_log() = dropped.request_log();
+  *index.mutable_build_log() = dropped.build_log();
+  index.clear_staged_denylist();
+  index.clear_placements();
+  if (dropped.has_writes()) MarkIndexAsWritten(index);
+  while (!index.tags().empty()) {
+    RETURN_IF_ERROR(UnpublishTag(index, std::string(index.tags().begin()->first)));
+  }
+  return absl::OkStatus();
+}
+
+void AddStoredVersions(const pb::IndexRecord& stored, const std::set<uint64_t>& intact_versions,
+                       pb::IndexRecord& index) {
+  for (const auto& [version, record] : stored.versions()) {
+    if (version <= index.last_dropped_version() || !intact_versions.contains(version)) continue;
+    index.mutable_versions()->try_emplace(version, record);
+    // The log is that of the backup.
+    index.set_trimmed_revision(std::min(index.trimmed_revision(), stored.trimmed_revision()));
+  }
+  // The versions of a deleted tag would otherwise expire.
+  for (auto& [model_tag, tag] : *index.mutable_unpublished_tags()) {
+    if (index.tags().contains(model_tag) || intact_versions.contains(tag.last_served_version())) {
+      continue;
+    }
+    const uint64_t version = FindEquivalentVersion(stored, model_tag, intact_versions);
+    tag.set_last_served_version(index.versions().contains(version) ? version : 0);
+  }
+}
+
+void UnloadLostVersions(const std::string& model_tag, const std::set<uint64_t>& intact_versions,
+                        pb::IndexRecord& index) {
+  pb::TagRecord& tag = index.mutable_tags()->at(model_tag);
+  if (!intact_versions.contains(tag.previous_version())) tag.clear_previous_version();
+  if (!intact_versions.contains(tag.canary_version())) tag.clear_canary_version();
+  if (!intact_versions.contains(tag.displaced_canary_version())) {
+    tag.clear_displaced_canary_version();
+  }
+  if (tag.pending_version() != 0 && !intact_versions.contains(tag.pending_version())) {
+    RefusePublication(index, tag.pending_version(),
+                      absl::FailedPreconditionError("the restored store lacks it"));
+  }
+}
+
+// Returns the sentence that describes the change.
+absl::StatusOr<std::string> ReplaceLostVersion(const pb::IndexRecord& stored,
+                                               const std::string& model_tag,
+                                               const std::set<uint64_t>& intact_versions,
+                                               const Catalog& catalog, pb::IndexRecord& index) {
+  const uint64_t lost_version = FindCurrentVersion(index, model_tag);
+  const std::string loss =
+      absl::StrFormat("The store lacks version %d of index %s", lost_version, index.name());
+  std::set<uint64_t> candidates = intact_versions;
+  std::erase_if(candidates, [&](uint64_t version) {
+    return !index.versions().contains(version) ||
+           index.versions().at(version).summary().base_revision() < index.trimmed_revision();
+  });
+  uint64_t version = FindEquivalentVersion(index, model_tag, candidates);
+  if (version == 0) version = FindEquivalentVersion(stored, model_tag, candidates);
+  MarkVersionAsDamaged(index, lost_version, version);
+  if (version != 0) {
+    v1::PublishRequest request;
+    request.set_version(version);
+    request.set_allow_shrink(true);
+    request.set_allow_missing_upserts(true);
+    RETURN_IF_ERROR(RequestPublication(index, request));
+    return absl::StrFormat("%s, which version %d replaces.", loss, version);
+  }
+  if (IsLoadedOnAnyNode(index.versions().at(lost_version), catalog)) {
+    return loss + ", which only running nodes can serve; build it again.";
+  }
+  RETURN_IF_ERROR(UnpublishTag(index, model_tag));
+  // The next build cannot be compared with a missing version.
+  index.mutable_unpublished_tags()->at(model_tag).clear_last_served_version();
+  return loss + ", so its model tag is unpublished; publish another version, or build it again.";
+}
+
+void EraseLostVersions(const std::set<uint64_t>& intact_versions, pb::IndexRecord& index) {
+  const std::vector<uint64_t> loaded_versions = ListLoadedVersions(index);
+  auto& versions = *index.mutable_versions();
+  for (auto entry = versions.begin(); entry != versions.end();) {
+    const bool is_kept = intact_versions.contains(entry->first) ||
+                         std::ranges::count(loaded_versions, entry->first) != 0;
+    entry = is_kept ? std::next(entry) : versions.erase(entry);
+  }
+}
+
+// Also those that only `stored` lists.
+absl::StatusOr<std::set<uint64_t>> ListIntactVersions(ObjectStore& store,
+                                                      const pb::IndexRecord& stored,
+                                                      const pb::IndexRecord& index) {
+  auto versions = index.versions();
+  versions.insert(stored.versions().begin(), stored.versions().end());
+  std::set<uint64_t> intact_versions;
+  for (const auto& [version, record] : versions) {
+    ASSIGN_OR_RETURN(const bool has_objects, HasAllObjects(store, record));
+    if (has_objects) intact_versions.insert(version);
+  }
+  return intact_versions;
+}
+
+// A publication would be refused for such an error, although the node's next attempt succeeds.
+bool ReportsNoLogError(const Catalog& catalog) {
+  return std::ranges::none_of(catalog.nodes, [&](const auto& node) {
+    return catalog.IsNodeRunning(node.first) &&
+           std::ranges::any_of(node.second->failures(), [](const pb::LoadFailure& failure) {
+             return absl::StrContains(failure.error().message(), "the write log of index");
+           });
+  });
+}
+
+absl::Status RepairLogs(CatalogEditor& editor, FleetManager::LogRepair repair_log,
+                        v1::AdoptStoreResponse& response) {
+  ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
+  for (const auto& [name, index] : catalog.indexes) {
+    ASSIGN_OR_RETURN(const v1::RepairLogResponse repair, repair_log(name));
+    for (const v1::RevisionRange& range : repair.lost_ranges()) {
+      response.add_changes(absl::StrFormat("Index %s has lost the writes of revisions %d to %d.",
+                                           name, range.first_revision(), range.last_revision()));
+    }
+  }
+  editor.WaitUntil(ReportsNoLogError, Clock::now() + kNodeRetryTimeout).IgnoreError();
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<bool> HasAllObjects(ObjectStore& store, const pb::VersionRecord& version) {
+  const absl::StatusOr<pb::VersionManifest> manifest = ReadManifest(store, GetManifestRef(version));
+  if (IsMissingOrDamaged(manifest.status())) return false;
+  RETURN_IF_ERROR(manifest.status());
+  std::set<std::string_view> listed_prefixes;
+  std::set<std::string> listed_keys;
+  const std::vector<std::string> keys = ListVersionKeys(*manifest);
+  for (const std::string& key : keys) {
+    if (listed_prefixes.insert(GetObjectPrefix(key)).second) {
+      ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store.List(GetObjectPrefix(key)));
+      for (ObjectInfo& object : objects) listed_keys.insert(std::move(object.key));
+    }
+    if (!listed_keys.contains(key)) return false;
+  }
+  return true;
+}
+
+bool IsReportedAsDamaged(const pb::IndexRecord& index, uint64_t version, const Catalog& catalog) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  // An error of the write log has the same code and item.
+  const auto names_object =
+      [prefix = absl::StrCat("builds/", index.name(), "/")](const pb::ErrorRecord& error) {
+        return absl::StrContains(error.message(), prefix) &&
+               !absl::IsUnavailable(FromErrorRecord(error));
+      };
+  const auto is_damage = [&](const pb::LoadFailure& failure) {
+    return (failure.item_id() == record.summary().manifest_checksum() ||
+            std::ranges::count(record.shards(), failure.item_id(), &pb::ShardRecord::id) != 0) &&
+           names_object(failure.error());
+  };
+  return names_object(record.load_refusal()) ||
+         std::ranges::any_of(catalog.nodes, [&](const auto& node) {
+           return catalog.IsNodeRunning(node.first) &&
+                  std::ranges::any_of(node.second->failures(), is_damage);
+         });
+}
+
+bool IsVersionDamaged(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
+                      const Catalog& catalog) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  return IsReportedAsDamaged(index, version, catalog) ||
+         (!IsLoadedOnAnyNode(record, catalog) && !HasAllObjects(store, record).value_or(true));
+}
+
+std::vector<std::string> ListDamageWarnings(const Catalog& catalog) {
+  std::vector<std::string> warnings;
+  for (const auto& [name, index] : catalog.indexes) {
+    for (const auto& [model_tag, tag] : index->tags()) {
+      const uint64_t version = tag.current_version();
+      if (version == 0 || !IsReportedAsDamaged(*index, version, catalog)) continue;
+      warnings.push_back(absl::StrFormat(
+          "an object of the served version %d of index %s is missing or damaged; restore it, "
+          "`flashvec publish` another version, or after the restore of a backup run `flashvec "
+          "adopt-store`",
+          version, name));
+    }
+  }
+  return warnings;
+}
+
+void MarkVersionAsDamaged(pb::IndexRecord& index, uint64_t damaged_version,
+                          uint64_t intact_version) {
+  auto& versions = *index.mutable_versions();
+  if (const auto damaged = versions.find(damaged_version); damaged != versions.end()) {
+    damaged->second.set_is_damaged(true);
+    damaged->second.clear_has_replaced_compacted_version();
+  }
+  if (const auto intact = versions.find(intact_version); intact != versions.end()) {
+    intact->second.clear_was_compacted();
+  }
+}
+
+absl::StatusOr<std::vector<std::string>> AdoptStoredIndex(const pb::IndexRecord& stored,
+                                                          const std::set<uint64_t>& intact_versions,
+                                                          const Catalog& catalog,
+                                                          pb::IndexRecord& index) {
+  std::vector<std::string> changes;
+  if (!intact_versions.empty() && *intact_versions.rbegin() <= index.last_dropped_version()) {
+    RETURN_IF_ERROR(UndoDrop(stored, index));
+    changes.push_back(absl::StrFormat(
+        "Index %s was dropped after the backup, and is stored again but not served; repeat its "
+        "denials since the backup, and then publish a version.",
+        index.name()));
+  }
+  AddStoredVersions(stored, intact_versions, index);
+  std::set<std::string> model_tags;
+  for (const auto& [model_tag, tag] : index.tags()) model_tags.insert(model_tag);
+  for (const std::string& model_tag : model_tags) {
+    UnloadLostVersions(model_tag, intact_versions, index);
+    const uint64_t version = FindCurrentVersion(index, model_tag);
+    if (version == 0 || intact_versions.contains(version)) continue;
+    ASSIGN_OR_RETURN(changes.emplace_back(),
+                     ReplaceLostVersion(stored, model_tag, intact_versions, catalog, index));
+  }
+  EraseLostVersions(intact_versions, index);
+  index.clear_stored_versions();
+  return changes;
+}
+
+absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(CatalogLeader& leader, ObjectStore& store,
+                                                  FleetManager::LogRepair repair_log) {
+  CatalogEditor& editor = leader.editor();
+  RETURN_IF_ERROR(leader.CheckWriteQuorum().status());
+  v1::AdoptStoreResponse response;
+  RETURN_IF_ERROR(RepairLogs(editor, repair_log, response));
+  // The nodes' state may be a backup too, which the leader cannot detect.
+  RETURN_IF_ERROR(editor.EditCluster([](pb::ClusterRecord& cluster) {
+    cluster.set_restore_unix_ms(
+        std::max<uint64_t>(cluster.restore_unix_ms(), absl::ToUnixMillis(absl::Now())));
+    return absl::OkStatus();
+  }));
+  ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
+  for (const auto& [name, entry] : catalog.indexes) {
+    std::vector<std::string> changes;
+    const auto adopt = [&](pb::IndexRecord& index) -> absl::Status {
+      ASSIGN_OR_RETURN(const pb::IndexRecord stored, ReadStoredIndex(store, index.name()));
+      // A record that merely lags must not undo a drop.
+      ASSIGN_OR_RETURN(const bool is_backup, IsRestoredBackup(store, stored, index));
+      const pb::IndexRecord backup = is_backup ? stored : index;
+      ASSIGN_OR_RETURN(const auto intact_versions, ListIntactVersions(store, backup, index));
+      ASSIGN_OR_RETURN(changes, AdoptStoredIndex(backup, intact_versions, catalog, index));
+      AdvanceCountersPastBackup(*catalog.cluster, index);
+      return absl::OkStatus();
+    };
+    RETURN_IF_ERROR(editor.EditIndex(name, adopt, /*may_create=*/true).status());
+    for (std::string& change : changes) {
+      spdlog::warn("{}", change);
+      response.add_changes(std::move(change));
+    }
+  }
+  RETURN_IF_ERROR(leader.StoreIndexes().status());
+  RETURN_IF_ERROR(leader.AcknowledgeChanges());
+  return response;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,75 @@
+#include "writelog/head_record.h"
+
+#include <algorithm>
+
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// About 90 MB in three hours of history. It allows two records a second for 250 logs.
+constexpr double kMaxBytesPerSecond = 8 << 10;
+
+}  // namespace
+
+absl::StatusOr<pb::LogHeads> ReadLogHeads(EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(const std::optional<EtcdEntry> entry, etcd.Get(kLogHeadsKey));
+  return entry ? ParseEtcdValue<pb::LogHeads>(*entry) : pb::LogHeads();
+}
+
+std::optional<uint64_t> FindLogHead(const pb::LogHeads& heads, std::string_view index) {
+  const auto entry = heads.revisions().find(HashBytes(index));
+  return entry == heads.revisions().end() ? std::nullopt : std::optional(entry->second);
+}
+
+absl::Status HeadRecord::LoadHeads() {
+  if (const std::lock_guard lock(mutex_); is_loaded_) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::LogHeads stored_heads, read_());
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index_hash, stored_revision] : stored_heads.revisions()) {
+    uint64_t& revision = (*heads_.mutable_revisions())[index_hash];
+    revision = std::max(revision, stored_revision);
+  }
+  is_loaded_ = true;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::optional<uint64_t>> HeadRecord::FindHead(std::string_view index) {
+  RETURN_IF_ERROR(LoadHeads());
+  const std::lock_guard lock(mutex_);
+  return FindLogHead(heads_, index);
+}
+
+void HeadRecord::RaiseHead(std::string_view index, uint64_t revision) {
+  const std::lock_guard lock(mutex_);
+  const auto [entry, is_new] = heads_.mutable_revisions()->try_emplace(HashBytes(index), revision);
+  if (!is_new && entry->second >= revision) return;
+  entry->second = revision;
+  ++change_count_;
+}
+
+absl::Status HeadRecord::StoreHeads() {
+  if (const std::lock_guard lock(mutex_); stored_change_count_ == change_count_) {
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(LoadHeads());
+  const std::lock_guard write_lock(write_mutex_);
+  std::unique_lock lock(mutex_);
+  const pb::LogHeads heads = heads_;
+  const uint64_t change_count = change_count_;
+  due_time_ =
+      Clock::now() + FromSeconds(static_cast<double>(heads.ByteSizeLong()) / kMaxBytesPerSecond);
+  lock.unlock();
+  RETURN_IF_ERROR(write_(heads));
+  lock.lock();
+  stored_change_count_ = change_count;
+  return absl::OkStatus();
+}
+
+absl::Status HeadRecord::StoreHeadsIfDue() {
+  if (const std::lock_guard lock(mutex_); Clock::now() < due_time_) return absl::OkStatus();
+  return StoreHeads();
+}
+
+}  // namespace flashvec

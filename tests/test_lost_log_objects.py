@@ -1,0 +1,142 @@
+"""The remedies of "A damaged write log", for each kind of lost object."""
+
+import shutil
+
+import pytest
+
+import flashvec
+from harness import wait_until
+from harness.etcd_data import restart_etcd_empty
+from harness.runbook import (
+    SETTINGS,
+    SmallIndex,
+    list_runbook_commands,
+    restart_processes,
+    retry_call,
+    run_runbook_commands,
+)
+
+BUILD_COMMANDS, REPAIR_COMMANDS = list_runbook_commands("A damaged write log")
+PROCESS_NAMES = ("controller0", "node0")
+# The write of each revision deletes the row with that id.
+REVISIONS = range(1, 11)
+
+
+def overwrite_file(path):
+    path.write_bytes(bytes(path.stat().st_size))
+
+
+def damage_log(index, kind):
+    """Returns the lost revisions."""
+    paths = index.list_segment_paths()
+    if kind == "missing_end":
+        paths[8].unlink()
+        paths[9].unlink()
+        return {9, 10}
+    if kind == "missing_log":
+        shutil.rmtree(index.cluster.directory / "store/log")
+        return set(REVISIONS)
+    # A new leader reads the request ids from the segment of revision 8.
+    revision = {"damaged_middle": 8, "damaged_end": 10}[kind]
+    overwrite_file(paths[revision - 1])
+    return {revision}
+
+
+def start_index(start_cluster, node_count=1):
+    cluster = start_cluster(nodes=node_count, workers=1, drives_per_node=1, settings=SETTINGS)
+    index = SmallIndex(cluster)
+    index.deny_ids([50])
+    assert [index.delete_row(revision) for revision in REVISIONS] == list(REVISIONS)
+    return index
+
+
+def wait_for_remedy_in_status(cluster):
+    wait_until(lambda: "flashvec repair-log items" in cluster.run("status", check=False).stdout)
+
+
+@pytest.mark.parametrize("kind", ["missing_end", "damaged_end", "damaged_middle", "missing_log"])
+def test_repair_gives_up_only_the_lost_writes_and_reuses_no_revision(start_cluster, kind):
+    index = start_index(start_cluster, node_count=2)
+    cluster = index.cluster
+    index.check_rows(10, ["node1"])
+    lost_ids = set()
+    # The lost writes stay in the RAM of node1.
+    restart_processes(cluster, PROCESS_NAMES, lambda: lost_ids.update(damage_log(index, kind)))
+    wait_for_remedy_in_status(cluster)
+    if kind != "damaged_middle":
+        with pytest.raises(flashvec.FlashvecError, match="repair-log"):
+            cluster.connect("node1").delete("items", [60], timeout=30)
+
+    output = run_runbook_commands(cluster, REPAIR_COMMANDS)
+    assert f"revisions {min(lost_ids)} to {max(lost_ids)}." in output
+    index.live_ids |= lost_ids
+    revision = index.delete_row(20)
+    assert revision > 10
+    index.check_rows(revision, ["node0", "node1"])
+    assert "Gave up" not in run_runbook_commands(cluster, REPAIR_COMMANDS)
+    cluster.run("rebuild", "items")
+    assert index.delete_row(21) == revision + 1
+    index.check_rows(revision + 1)
+
+
+@pytest.mark.parametrize("kind", ["missing_end", "damaged_end", "damaged_middle"])
+def test_build_of_a_current_export_loses_no_write(start_cluster, kind):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    restart_processes(cluster, PROCESS_NAMES, lambda: damage_log(index, kind))
+    wait_for_remedy_in_status(cluster)
+    # No process that has seen the writes is left.
+    with pytest.raises(flashvec.FlashvecError):
+        index.search_all(cluster.connect(), timeout=1)
+
+    index.write_export()
+    run_runbook_commands(cluster, BUILD_COMMANDS, REVISION=10)
+    revision = index.delete_row(20)
+    assert revision > 10
+    index.check_rows(revision)
+    assert index.client.delete("items", [3], request_id="delete-3") == 3
+
+
+def test_a_stored_version_shows_the_loss_without_etcd(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    version = index.build_export(no_publish=True, as_of_revision=10)["version"]
+
+    def lose_objects():
+        damage_log(index, "missing_end")
+        restart_etcd_empty(cluster)
+
+    restart_processes(cluster, PROCESS_NAMES, lose_objects)
+    wait_for_remedy_in_status(cluster)
+    run_runbook_commands(cluster, REPAIR_COMMANDS)
+    index.delete_row(20)
+    revision = index.upsert_rows([500])
+    cluster.run("publish", "items", version)
+    index.check_rows(revision)
+
+
+def test_writes_continue_if_the_served_version_has_the_lost_ones(start_cluster):
+    index = start_index(start_cluster)
+    index.cluster.run("rebuild", "items")
+    restart_processes(index.cluster, PROCESS_NAMES, lambda: damage_log(index, "missing_end"))
+    revision = index.delete_row(20)
+    assert revision > 10
+    index.check_rows(revision)
+
+
+def test_a_killed_leader_has_recorded_the_head(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+
+    def has_recorded_head():
+        # The value ends with the only revision, which is the code of a line feed.
+        output = cluster.run_etcdctl("get", "/flashvec/log-heads", "--print-value-only", "--hex")
+        return output.stdout.strip().endswith("\\x0a")
+
+    wait_until(has_recorded_head)
+    for name in PROCESS_NAMES:
+        cluster.kill(name)
+    damage_log(index, "missing_end")
+    cluster.restart(*PROCESS_NAMES, wait=False)
+    wait_for_remedy_in_status(cluster)
+    assert retry_call(lambda: cluster.connect().get_revision("items")) == 10

@@ -1,0 +1,233 @@
+"""The runbooks for etcd and the object store, on an index with writes and denials."""
+
+import contextlib
+import re
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import flashvec
+from harness import wait_until
+from harness.denylist import pad_denial
+from harness.etcd_data import restart_etcd_empty
+from harness.runbook import (
+    SETTINGS,
+    SmallIndex,
+    list_runbook_commands,
+    restart_processes,
+    run_runbook_commands,
+)
+
+COPY_COMMANDS, ADOPTION_COMMANDS = list_runbook_commands("Restoring a backup")
+CLAIM_COMMANDS, BUILD_COMMANDS = list_runbook_commands("Replacing the store")
+
+
+def start_index(start_cluster, settings=None):
+    settings = SETTINGS | {"controller.compaction_min_changed_rows": 100} | (settings or {})
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1, settings=settings)
+    index = SmallIndex(cluster)
+    index.deny_ids(pad_denial(50))
+    index.delete_row(1)
+    return index
+
+
+def compact_index(index):
+    """Returns the revision."""
+    version = index.get_served_version()
+    revision = index.upsert_rows(range(500, 650))
+    wait_until(lambda: index.get_served_version() != version)
+    return revision
+
+
+def back_up_store(cluster, **options):
+    for name in ("controller0", "worker0"):
+        cluster.pause(name)
+    shutil.copytree(cluster.directory / "store", cluster.directory / "backup", **options)
+    for name in ("controller0", "worker0"):
+        cluster.resume(name)
+
+
+def list_object_keys(directory):
+    paths = [*directory.glob("builds/**/*"), *directory.glob("log/*/segments/**/*")]
+    return {path.relative_to(directory) for path in paths if path.is_file()}
+
+
+def wait_for_log_message(cluster, message):
+    """Waits for two more occurrences, since the first may be that of a running attempt."""
+    count = cluster.read_log("controller0").count(message)
+    wait_until(lambda: cluster.read_log("controller0").count(message) >= count + 2)
+
+
+@contextlib.contextmanager
+def expect_no_denied_id(index):
+    """Searches throughout the context."""
+    stop_event = threading.Event()
+
+    def search_until_stopped():
+        while not stop_event.wait(0.05):
+            with contextlib.suppress(flashvec.FlashvecError):
+                assert not index.denied_ids & set(index.search_all(timeout=1).ids.tolist())
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(search_until_stopped)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        future.result()
+
+
+def test_restoring_the_catalog_keeps_writes_and_denials(start_cluster):
+    index = start_index(start_cluster)
+    with expect_no_denied_id(index):
+        restart_etcd_empty(index.cluster)
+        wait_until(lambda: "restoring it" in index.cluster.read_log("controller0"))
+        assert index.delete_row(2) == 2
+        index.check_rows(2)
+
+
+@pytest.mark.parametrize("other_fault", ["none", "node_restart", "lost_etcd", "running_leader"])
+def test_restored_backup_is_kept_until_it_is_adopted(start_cluster, other_fault):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    dropped_index = SmallIndex(cluster, "ads")
+    dropped_index.deny_ids([7])
+    dropped_index.delete_row(8)
+    back_up_store(cluster)
+    backed_up_ids = set(index.live_ids)
+    lost_revision = compact_index(index)
+    index.deny_ids(pad_denial(51))
+    cluster.run("drop", "ads")
+    index.deny_ids([52])
+
+    def restore_store():
+        run_runbook_commands(cluster, COPY_COMMANDS)
+        if other_fault == "lost_etcd":
+            restart_etcd_empty(cluster)
+
+    with expect_no_denied_id(index):
+        if other_fault == "running_leader":
+            shutil.copytree(cluster.directory / "backup", cluster.directory / "restored")
+            cluster.pause("controller0")
+            (cluster.directory / "store").rename(cluster.directory / "lost-store")
+            (cluster.directory / "restored").rename(cluster.directory / "store")
+            cluster.resume("controller0")
+        else:
+            node_names = ["node0"] if other_fault == "node_restart" else []
+            restart_processes(cluster, ["controller0", "worker0", *node_names], restore_store)
+        wait_until(lambda: "adopt-store" in cluster.run("status", check=False).stderr)
+        wait_for_log_message(cluster, "garbage collection is incomplete")
+        wait_for_log_message(cluster, "cannot trim the write log of index ads")
+        backup_keys = list_object_keys(cluster.directory / "backup")
+        assert backup_keys <= list_object_keys(cluster.directory / "store")
+        index.deny_ids([53])
+
+        output = run_runbook_commands(cluster, ADOPTION_COMMANDS)
+        assert "Index ads was dropped after the backup" in output
+        wait_until(lambda: index.get_served_version() == 1)
+        index.live_ids = backed_up_ids
+        revision = index.delete_row(2)
+        assert revision > lost_revision
+        index.check_rows(revision)
+
+    with pytest.raises(flashvec.FlashvecError):
+        dropped_index.search_all(timeout=1)
+    cluster.run("publish", "ads", 1)
+    dropped_index.check_rows(dropped_index.delete_row(9))
+    cluster.kill("node0", signal.SIGTERM)
+    cluster.restart("node0")
+    index.check_rows(revision)
+    assert not re.search("items|ads", str(cluster.get_status()["warnings"]))
+
+
+def test_restore_of_only_the_catalog_objects_needs_no_step(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    back_up_store(cluster)
+    revision = compact_index(index)
+
+    def restore_catalog():
+        shutil.rmtree(cluster.directory / "store/catalog/indexes")
+        paths = [cluster.directory / name / "catalog/indexes" for name in ("backup", "store")]
+        shutil.copytree(*paths)
+
+    restart_processes(cluster, ["controller0"], restore_catalog)
+    assert index.delete_row(2) == revision + 1
+    cluster.run("rebuild", "items")
+    index.check_rows(revision + 1)
+
+
+@pytest.mark.parametrize("command", ["flashvec publish items 1", ADOPTION_COMMANDS], ids=len)
+def test_backup_that_spans_a_compaction_serves_its_intact_version(start_cluster, command):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    back_up_store(cluster)
+    revision = compact_index(index)
+    back_up_store(cluster, dirs_exist_ok=True, ignore=shutil.ignore_patterns("builds"))
+    restart_processes(
+        cluster,
+        ["controller0", "worker0", "node0"],
+        lambda: run_runbook_commands(cluster, COPY_COMMANDS),
+    )
+    wait_until(lambda: "served version 2" in cluster.run("status", check=False).stdout)
+
+    # The compaction is otherwise repeated at once.
+    cluster.kill("worker0")
+    run_runbook_commands(cluster, command)
+    index.check_rows(revision)
+    assert index.get_served_version() == 1
+    wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "ready")
+
+
+def test_adoption_advances_the_counters_of_restored_state_directories(start_cluster, tmp_path):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    directories = ("etcd0/data", "store", "node0/state")
+    cluster.stop()
+    for directory in directories:
+        shutil.copytree(cluster.directory / directory, tmp_path / "hosts" / directory)
+    cluster.start()
+    lost_revision = index.delete_row(2)
+    lost_epoch = cluster.connect_admin().deny_ids("items", [3]).epoch
+    cluster.stop()
+    for directory in directories[:2]:
+        shutil.rmtree(cluster.directory / directory)
+    shutil.copytree(tmp_path / "hosts", cluster.directory, dirs_exist_ok=True)
+    cluster.start()
+
+    run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    index.live_ids.add(2)
+    revision = index.delete_row(4)
+    assert revision > lost_revision
+    assert cluster.connect_admin().get_index("items").epoch > lost_epoch
+    index.check_rows(revision)
+
+
+def test_replacing_the_store_keeps_writes_and_denials(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    dropped_index = SmallIndex(cluster, "ads")
+    dropped_index.delete_row(8)
+    cluster.run("drop", "ads")
+    wait_until(lambda: not dropped_index.list_segment_paths())
+    index.deny_ids([51])
+    lost_revision = index.delete_row(2)
+
+    with expect_no_denied_id(index):
+        (cluster.directory / "store").rename(cluster.directory / "lost-store")
+        (cluster.directory / "store").mkdir(exist_ok=True)
+        pattern = r"with the text (\w+)"
+        cluster_id = wait_until(lambda: re.search(pattern, cluster.read_log("controller0")))[1]
+        run_runbook_commands(cluster, CLAIM_COMMANDS, CLUSTER_ID=cluster_id)
+        index.write_export()
+        run_runbook_commands(cluster, BUILD_COMMANDS, REVISION=lost_revision)
+        revision = index.delete_row(3)
+        assert revision > lost_revision
+        cluster.kill("node0", signal.SIGTERM)
+        cluster.restart("node0")
+        index.check_rows(revision)
+    new_index = SmallIndex(cluster, "ads")
+    new_index.check_rows(new_index.delete_row(9))
