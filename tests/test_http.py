@@ -138,6 +138,8 @@ def test_writes_keep_ids_and_attributes(call, index):
         return call(f"{index}/search", SEARCH | options | {"query": vectors[0], "k": 2})[1]
 
     answer = write_and_search("upsert", vectors=vectors, attributes=attributes)
+    # JavaScript would round this number.
+    attributes["price"] = [None, str(2**62 + 1)]
     assert (answer["ids"], answer["attributes"]) == (ids, attributes)
     _, rows = call(f"{index}/get", {"ids": ids, "min_revision": answer["revision"]})
     assert (rows["found"], rows["vectors"], rows["attributes"]) == ([True] * 2, vectors, attributes)

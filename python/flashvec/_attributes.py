@@ -10,9 +10,10 @@ import numpy as np
 import numpy.typing as npt
 
 from flashvec._columns import Column, convert_to_array, is_integer_type, read_column
+from flashvec._decimals import EXPECTED_DECIMAL, convert_decimal
 from flashvec._errors import InvalidArgumentError
 from flashvec._raw_messages import derive_raw_message_type
-from flashvec._times import DATE_DTYPE, TIMESTAMP_DTYPE, convert_times
+from flashvec._times import DATE_DTYPE, EXPECTED_TIME, TIMESTAMP_DTYPE, convert_times
 from flashvec.v1 import search_pb2
 
 Array = npt.NDArray[Any]
@@ -71,7 +72,9 @@ class _ScalarConverter:
         self.converted: Array | None = None
         self.is_null = np.ones(len(values), bool)
         for value_type, indices in _group_rows_by_type(values):
-            if value_type.__name__ not in _NULL_TYPE_NAMES:
+            if issubclass(value_type, decimal.Decimal):
+                self._store_decimals(indices)
+            elif value_type.__name__ not in _NULL_TYPE_NAMES:
                 self._store_values(indices, self._convert_type(value_type, indices))
 
     def refuse_values(self, indices: Array, expected: str) -> None:
@@ -81,14 +84,26 @@ class _ScalarConverter:
                 f"{self._values[indices[0]]!r:.64}; expected {expected}"
             )
 
+    def _store_decimals(self, indices: Array) -> None:
+        numbers = np.fromiter(map(convert_decimal, self._values[indices]), object)
+        for number_type, rows in _group_rows_by_type(numbers):
+            if number_type is type(None):
+                self.refuse_values(indices[rows], EXPECTED_DECIMAL)
+            self._store_values(indices[rows], numbers[rows].astype(number_type))
+
     def _convert_type(self, value_type: type, indices: Array) -> Array:
         values: Array = self._values[indices]
         if issubclass(value_type, bool | np.bool_):
             return values.astype(bool)
-        if issubclass(value_type, float | np.floating | decimal.Decimal):
-            return values.astype(np.float64)
+        if issubclass(value_type, float | np.floating):
+            floats = values.astype(np.float64)
+            if value_type is np.longdouble:
+                self.refuse_values(indices[(floats != values) & ~np.isnan(floats)], "a float64")
+            return floats
         if issubclass(value_type, datetime.date | np.datetime64):
-            return convert_times(values)
+            times, is_changed = convert_times(values)
+            self.refuse_values(indices[is_changed], EXPECTED_TIME)
+            return times
         if is_integer_type(value_type):
             if values.dtype.kind in "uO":
                 integers = values.astype(object)
@@ -114,8 +129,8 @@ class _ScalarConverter:
             self.converted = np.full(len(self._values), fill_value, values.dtype)
         elif {self.converted.dtype.kind, values.dtype.kind} == {"i", "f"}:
             integers = values if values.dtype == np.int64 else self.converted
-            if np.abs(integers.astype(np.float64)).max() > _MAX_EXACT_FLOAT:
-                self.refuse_values(indices, "no float beside an integer beyond 2**53")
+            if (integers.astype(np.float64).astype(np.longdouble) != integers).any():
+                self.refuse_values(indices, "no float beside an integer that float64 would round")
             self.converted = self.converted.astype(np.float64)
         elif self.converted.dtype != values.dtype:
             self.refuse_values(indices, f"the type of row {self._rows[self.is_null.argmin()]}")
@@ -142,7 +157,9 @@ def _set_values(values: Array, message: Any) -> None:
     elif values.dtype == np.float64:
         message.float_values = values.tobytes()
     elif values.dtype == object:
-        strings = list(map(str.encode, values))
+        # As `get` decodes the bytes of a binary column.
+        arguments = itertools.repeat("utf-8"), itertools.repeat("surrogateescape")
+        strings = list(map(str.encode, values, *arguments))
         message.string_sizes = np.fromiter(map(len, strings), "<u4", len(strings)).tobytes()
         message.string_data = b"".join(strings)
     else:

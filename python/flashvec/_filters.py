@@ -11,8 +11,9 @@ import numpy as np
 import numpy.typing as npt
 
 from flashvec._columns import Column, read_column
+from flashvec._decimals import EXPECTED_DECIMAL, convert_decimal
 from flashvec._errors import InvalidArgumentError
-from flashvec._times import DATE_DTYPE, convert_times
+from flashvec._times import DATE_DTYPE, EXPECTED_TIME, convert_times
 from flashvec.v1 import search_pb2
 
 Filter = Mapping[str, Any]
@@ -27,9 +28,17 @@ _VARINT_SHIFTS = np.arange(0, 64, 7, dtype=np.uint64)
 _VARINT_CONTINUATION_BIT = 0x80
 
 
+def _create_value_error(attribute: str, value: object, expected: str) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"filter on attribute {attribute!r}: a value is {value!r:.64}; expected {expected}"
+    )
+
+
 def _convert_value(attribute: str, value: object) -> dict[str, Any]:
     if isinstance(value, datetime.date | np.datetime64) and str(value) != "NaT":
-        (time,) = convert_times(np.array([value]))
+        (time,), (is_changed,) = convert_times(np.array([value]))
+        if is_changed:
+            raise _create_value_error(attribute, value, EXPECTED_TIME)
         field = "date_value" if time.dtype == DATE_DTYPE else "timestamp_value"
         return {field: int(time.astype(np.int64))}
     # NumPy converts this to an integer whose unit may not be the attribute's.
@@ -37,7 +46,9 @@ def _convert_value(attribute: str, value: object) -> dict[str, Any]:
     if isinstance(value, np.generic) and not is_duration:
         value = value.item()
     if isinstance(value, decimal.Decimal):
-        value = float(value)
+        if (number := convert_decimal(value)) is None:
+            raise _create_value_error(attribute, value, EXPECTED_DECIMAL)
+        value = number
     if isinstance(value, float):
         # Nodes of release 0.4.0 take only integers.
         is_integer = value.is_integer() and abs(value) < 2**53
@@ -48,9 +59,10 @@ def _convert_value(attribute: str, value: object) -> dict[str, Any]:
         return {"string_value": value}
     if isinstance(value, numbers.Integral) and not is_duration and -(2**63) <= int(value) < 2**63:
         return {"int_value": int(value)}
-    raise InvalidArgumentError(
-        f"filter on attribute {attribute!r}: a value is {value!r:.64}; "
-        "expected a string, a signed 64-bit integer, a float, a boolean, a date or a datetime"
+    raise _create_value_error(
+        attribute,
+        value,
+        "a string, a signed 64-bit integer, a float, a boolean, a date or a datetime",
     )
 
 

@@ -36,13 +36,24 @@ def _decode_scalars(message: Any) -> Array:
     return np.fromiter(map(bytes.decode, strings, *arguments), object)
 
 
+def _convert_to_objects(values: Array) -> Array:
+    objects = values.astype(object)
+    if values.dtype.kind == "M":
+        # NumPy returns an integer for a time outside the years 1 to 9999.
+        days = values.astype(DATE_DTYPE)
+        is_outside = (days < np.datetime64("0001-01-01")) | (days > np.datetime64("9999-12-31"))
+        for row in np.flatnonzero(is_outside):
+            objects[row] = values[row]
+    return objects
+
+
 def _decode_attribute(message: Any) -> Array:
     values = _decode_scalars(message)
     if message.type in _LIST_TYPES:
         values = np.fromiter(_split_sequence(values.tolist(), message.list_sizes), object)
     is_null = np.frombuffer(message.is_null, bool)
     if is_null.any():
-        values = values.astype(object)
+        values = _convert_to_objects(values)
         values[is_null] = None
     return values
 

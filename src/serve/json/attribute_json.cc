@@ -1,29 +1,74 @@
 #include "serve/json/attribute_json.h"
 
+#include "index/attributes/key_conversion.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-// Returns ATTRIBUTE_TYPE_UNSPECIFIED if all rows are null.
+// Returns ATTRIBUTE_TYPE_UNSPECIFIED for a null or a nested value.
+v1::AttributeType GetScalarType(JsonValue value) {
+  if (value.is_bool()) return v1::ATTRIBUTE_TYPE_BOOLEAN;
+  if (value.is_string()) return v1::ATTRIBUTE_TYPE_STRING;
+  if (!value.is_number()) return v1::ATTRIBUTE_TYPE_UNSPECIFIED;
+  return value.is_uint64() || GetExactInteger(value) ? v1::ATTRIBUTE_TYPE_INTEGER
+                                                     : v1::ATTRIBUTE_TYPE_FLOAT;
+}
+
+// Returns ATTRIBUTE_TYPE_UNSPECIFIED if all rows are null. A string of ParseNumberString is a
+// number beside another number. Otherwise it stays a string, which the node converts to its
+// attribute's type.
 v1::AttributeType InferType(simdjson::dom::array rows) {
   v1::AttributeType type = v1::ATTRIBUTE_TYPE_UNSPECIFIED;
+  bool has_list = false;
+  bool has_number_string = false;
+  bool has_float = false;
+  const auto add_scalar = [&](JsonValue value) {
+    const v1::AttributeType scalar_type = GetScalarType(value);
+    if (std::string_view text; value.get(text) == simdjson::SUCCESS) {
+      if (const std::optional<std::string> key = ParseNumberString(text)) {
+        has_number_string = true;
+        has_float |= !IsIntegerKey(*key);
+        return;
+      }
+    }
+    has_float |= scalar_type == v1::ATTRIBUTE_TYPE_FLOAT;
+    if (type == v1::ATTRIBUTE_TYPE_UNSPECIFIED || value.is_string()) type = scalar_type;
+  };
   for (const JsonValue row : rows) {
-    if (row.is_bool()) return v1::ATTRIBUTE_TYPE_BOOLEAN;
-    if (row.is_string()) return v1::ATTRIBUTE_TYPE_STRING;
-    if (row.is_number()) {
-      if (!row.is_uint64() && !GetExactInteger(row)) return v1::ATTRIBUTE_TYPE_FLOAT;
-      type = v1::ATTRIBUTE_TYPE_INTEGER;
-    } else if (row.is_array()) {
-      if (row.at(0).is_string()) return v1::ATTRIBUTE_TYPE_STRING_LIST;
-      type = v1::ATTRIBUTE_TYPE_INTEGER_LIST;
+    if (simdjson::dom::array elements; row.get(elements) == simdjson::SUCCESS) {
+      has_list |= type == v1::ATTRIBUTE_TYPE_UNSPECIFIED;
+      for (const JsonValue element : elements) add_scalar(element);
+    } else {
+      add_scalar(row);
     }
   }
-  return type;
+  if (type == v1::ATTRIBUTE_TYPE_UNSPECIFIED && has_number_string) type = v1::ATTRIBUTE_TYPE_STRING;
+  if (has_list) {
+    return type == v1::ATTRIBUTE_TYPE_STRING ? v1::ATTRIBUTE_TYPE_STRING_LIST
+                                             : v1::ATTRIBUTE_TYPE_INTEGER_LIST;
+  }
+  return type == v1::ATTRIBUTE_TYPE_INTEGER && has_float ? v1::ATTRIBUTE_TYPE_FLOAT : type;
 }
 
 bool IsList(v1::AttributeType type) { return type >= v1::ATTRIBUTE_TYPE_INTEGER_LIST; }
+
+// Returns the key of the numeric `type` with exactly the value of `value`.
+std::optional<std::string> ConvertNumber(JsonValue value, KeyType type) {
+  absl::StatusOr<std::string> key;
+  if (value.is_string()) {
+    key = MakeStringKey(value.get_string().value_unsafe());
+  } else if (value.is_int64()) {
+    key = MakeIntegerKey(value.get_int64().value_unsafe());
+  } else if (value.is_uint64()) {
+    key = ParseDecimalKey(simdjson::minify(value));
+  } else if (value.is_number()) {
+    key = MakeFloatKey(value.get_double().value_unsafe());
+  }
+  if (key.ok()) key = ConvertKey(*key, type);
+  return key.ok() ? std::optional(*std::move(key)) : std::nullopt;
+}
 
 // A null appends the placeholder that its row needs.
 absl::Status AppendScalar(JsonValue value, v1::AttributeValues& values) {
@@ -35,10 +80,12 @@ absl::Status AppendScalar(JsonValue value, v1::AttributeValues& values) {
       if (!is_null && !value.is_bool()) return CreateValueError(value, "a boolean");
       values.add_bool_values(!is_null && value.get_bool().value_unsafe());
       break;
-    case v1::ATTRIBUTE_TYPE_FLOAT:
-      if (!is_null && !value.is_number()) return CreateValueError(value, "a number");
-      values.add_float_values(is_null ? 0 : value.get_double().value_unsafe());
+    case v1::ATTRIBUTE_TYPE_FLOAT: {
+      const auto key = is_null ? MakeFloatKey(0) : ConvertNumber(value, KeyType::kFloat);
+      if (!key) return CreateValueError(value, "a number that float64 represents exactly");
+      values.add_float_values(DecodeFloatKey(*key));
       break;
+    }
     case v1::ATTRIBUTE_TYPE_STRING:
     case v1::ATTRIBUTE_TYPE_STRING_LIST: {
       if (!is_null && !value.is_string()) return CreateValueError(value, "a string");
@@ -48,9 +95,9 @@ absl::Status AppendScalar(JsonValue value, v1::AttributeValues& values) {
       break;
     }
     default:
-      const std::optional<int64_t> integer = is_null ? 0 : GetExactInteger(value);
-      if (!integer) return CreateValueError(value, "a signed 64-bit integer");
-      values.add_int_values(*integer);
+      const auto key = is_null ? MakeIntegerKey(0) : ConvertNumber(value, KeyType::kInteger);
+      if (!key) return CreateValueError(value, "a signed 64-bit integer");
+      values.add_int_values(DecodeIntegerKey(*key));
   }
   return absl::OkStatus();
 }

@@ -29,6 +29,10 @@ absl::StatusOr<absl::int128> ReadInteger(JsonValue value, absl::int128 min_value
   if (value.is_uint64()) integer = value.get_uint64().value_unsafe();
   if (absl::int128 parsed;
       value.is_string() && absl::SimpleAtoi(value.get_string().value_unsafe(), &parsed)) {
+    // An id such as "00123" would return as another text, and may be that of another row.
+    if (absl::StrCat(parsed) != value.get_string().value_unsafe()) {
+      return CreateValueError(value, "an integer without leading zeros, spaces or a plus sign");
+    }
     integer = parsed;
   }
   if (integer && *integer >= min_value && *integer <= max_value) return *integer;

@@ -12,6 +12,7 @@
 #include <nlohmann/json.hpp>
 
 #include "flashvec/v1/search.pb.h"
+#include "index/attributes/key_conversion.h"
 
 namespace flashvec {
 namespace {
@@ -35,6 +36,14 @@ void AppendQuotedNumber(auto number, std::string& json) {
   json += '"';
   AppendNumber(number, json);
   json += '"';
+}
+
+// The shortest text of a large float may be an integer, which a request could not contain.
+void AppendFloatAttribute(double number, std::string& json) {
+  if (!std::isfinite(number) || std::abs(number) < 0x1p53) return AppendNumber(number, json);
+  std::array<char, 32> text;
+  json.append(text.data(),
+              std::to_chars(text.begin(), text.end(), number, std::chars_format::scientific).ptr);
 }
 
 void AppendString(std::string_view text, std::string& json) {
@@ -65,7 +74,7 @@ void AppendAttribute(const v1::AttributeValues& values, std::string& json) {
         json += values.bool_values(index) ? "true" : "false";
         break;
       case v1::ATTRIBUTE_TYPE_FLOAT:
-        return AppendNumber(values.float_values(index), json);
+        return AppendFloatAttribute(values.float_values(index), json);
       case v1::ATTRIBUTE_TYPE_STRING:
       case v1::ATTRIBUTE_TYPE_STRING_LIST:
         AppendString(string_data.substr(0, values.string_sizes(index)), json);
@@ -75,7 +84,10 @@ void AppendAttribute(const v1::AttributeValues& values, std::string& json) {
       case v1::ATTRIBUTE_TYPE_TIMESTAMP:
         return append_time(R"("%E4Y-%m-%dT%H:%M:%E*SZ")", absl::Microseconds(1), index);
       default:
-        return AppendNumber(values.int_values(index), json);
+        // JavaScript would round a larger number.
+        return IsSafeInteger(values.int_values(index))
+                   ? AppendNumber(values.int_values(index), json)
+                   : AppendQuotedNumber(values.int_values(index), json);
     }
   };
   const auto append_row = [&](int row) {
