@@ -14,6 +14,7 @@
 #include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_deadline.h"
 #include "rpc/grpc/grpc_status.h"
+#include "rpc/retryable.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -80,9 +81,19 @@ class GrpcTransport final : public SearchTransport {
       }
       if (status.ok()) status = ToGrpcStatus(ValidateAnswer(call->request, call->response));
       if (!status.ok()) call->response.Clear();
-      call->on_result(MakeResult(status, call->response));
+      SearchResult result = MakeResult(status, call->response);
+      result.is_retryable = IsRetryable(status, call->context);
+      call->on_result(std::move(result));
     };
     stubs_[index]->async()->Search(&call->context, &call->request, &call->response, on_reply);
+  }
+
+  // Only an error of the node has the trailer.
+  static bool IsRetryable(const grpc::Status& status, const grpc::ClientContext& context) {
+    const auto& trailers = context.GetServerTrailingMetadata();
+    const auto trailer = trailers.find("flashvec-is-retryable");
+    return trailer == trailers.end() ? CanRetrySucceed(FromGrpcStatus(status))
+                                     : trailer->second == "true";
   }
 
   static SearchResult MakeResult(const grpc::Status& status, const v1::SearchResponse& response) {
