@@ -42,8 +42,8 @@ because those cases had been deleted with the rules; a review of their diff did.
 Only the word before a number tells a key from a counter, so the list of key words is needed. An unknown word counts as a counter, which costs an
 option and loses no row. The `.crc` file of a missing part needs no rule for part numbers: the rule for checksums refuses it.
 
-Two cases cannot be decided from names. `week-1-of-52` has the form of `items-1-of-52`, and is refused. Spark partitions without task 0 and without a marker
-are either complete or have lost that task; they are built unless a partition directory is empty, and `--expected-rows` detects the loss.
+Two cases cannot be decided from names, and both are refused. `week-1-of-52` has the form of `items-1-of-52`. Spark partitions without task 0 and
+without a marker are either complete or have lost that task. Release 0.5.0 built them, which [lost rows](bugs/incomplete-exports-published.md); they now need `--expected-rows`.
 
 ## Ids that change
 
@@ -86,13 +86,13 @@ These signs of an incomplete export fail the build in any case. `--allow-incompl
 | Uncommitted output | `_temporary` without a later `_SUCCESS`; a Databricks part without its `_committed_*`, or one that a later commit has removed |
 | Fewer files or directories than their names state | `a-00003-of-00025` |
 | Without `_SUCCESS`, a gap in the file numbers of an export, a partition or an appended Spark job | `data_1`, `data_2`, `data_4` |
-| A shard directory with a marker and no vector file | `shard-1/_SUCCESS` beside `shard-0/a.npy` |
+| Without `--expected-rows`, a directory with a marker at any depth and no vector file | `shard-1/out/_SUCCESS` beside `shard-0/a.npy` |
 | A missing file that a manifest of up to 16 MiB lists | Hadoop's `_SUCCESS`, Parquet's `_metadata`, Databricks' `_committed_*`, Redshift's `manifest` |
 | A file that exists only as a checksum or temporary copy | `.a.parquet.crc`, `.a.parquet.Ab3xYz`, `.~tmp~/` |
 
 Dates and sparse keys, such as `store-0`, `store-1` and `store-40`, may have gaps, and `week-1-of-2027` states no part count. But `week-1-of-52` is named like
 a shard, so an input with fewer than 52 weeks needs `--allow-incomplete-export`. A partitioned Spark export may lack `part-00000`, because a task without rows writes no file.
-Only `--expected-rows` detects that this part was lost.
+Without `_SUCCESS`, it then needs `--expected-rows`.
 
 A marker, checksum or manifest that is over 30 minutes older than the parts belongs to an earlier job, and is ignored. A glob or `--exclude` may
 select a subset of a complete export, and a single named file is not checked.
@@ -121,7 +121,7 @@ In Python, the options of a build are `exclude=`, `expected_rows=`, `file_order=
 | Format | Ids |
 | --- | --- |
 | Text | One per line. An empty file, or one with only an error message, is refused; a list without ids is a header such as `id` or `item_id` alone. Without a header, `--id-column` is refused unless it is `0`. |
-| CSV with a header, Parquet | The column `id`, the only column, or `--id-column`. An unnamed pandas index is the column `__index_level_0__`, and is ignored only if it counts the rows from 0 and the other column is named like `item_id`, `videoId`, `item` or `sku`. |
+| CSV with a header, Parquet | `--id-column`, the id column of the index, `id`, or the only column unless it is an attribute. An unnamed pandas index is the column `__index_level_0__`. |
 | `.npy`, `.u64bin` | As for a build |
 
 Text and CSV, including the trace of `bench --trace`, are UTF-8, delimited by commas, semicolons, tabs or
@@ -132,8 +132,8 @@ So is a `# ` line that has all fields and an integer, unless the first column is
 
 Name the column `id` when you write a list with pandas, because two of its layouts look like other lists:
 
-- An unnamed `Series` gets the header `0`. A `.csv` or `.tsv` file that starts with `0` needs `--id-column 0`. In any other file, that line is id 0.
-- An unnamed index that counts from 0 is taken for row numbers. The other column, such as `seller_id`, is then read as the ids.
+- An unnamed `Series` gets the header `0`. A file that starts with `0` needs `--id-column 0` or `--no-header`.
+- An unnamed index that counts from 0 may be ids or row numbers. Beside a column such as `seller_id`, it needs `--id-column`.
 
 ### Partition directories
 

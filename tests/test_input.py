@@ -1,5 +1,6 @@
 """Exports as users write them give the right index, or are refused with the option to pass."""
 
+import base64
 import json
 import os
 
@@ -134,7 +135,8 @@ def test_parts_from_hive_spark_and_pandas(cluster, tmp_path):
 
 def test_id_lists_as_text_csv_and_parquet(cluster, tmp_path):
     path = write_table(tmp_path / "items.parquet", {"id": IDS, "v": list(VECTORS)})
-    cluster.build("items", path, **OPTIONS)
+    # An earlier version of the index has the id column `item_id`.
+    cluster.build("items", path, id_column="id", **OPTIONS)
     queries = write_table(tmp_path / "q.parquet", {"id": ["user"] * ROW_COUNT, "v": list(VECTORS)})
     (tmp_path / "a.txt").write_text("1003\n1007\n")
     (tmp_path / "a.csv").write_text("user, item\n1001, 1003\n1002, 1007\n")
@@ -142,13 +144,13 @@ def test_id_lists_as_text_csv_and_parquet(cluster, tmp_path):
     write_table(tmp_path / "b.parquet", {"item_id": [1003, 1007], "__index_level_0__": [0, 1]})
     write_table(tmp_path / "c.parquet", {"is_paid": [0, 1], "__index_level_0__": [1003, 1007]})
     (tmp_path / "b.csv").write_text(",seller_id\n1003,1001\n1007,1002\n")
-    for name in ("a.parquet", "c.parquet", "b.csv"):
+    for name in ("a.parquet", "b.parquet", "c.parquet", "b.csv"):
         assert "set --id-column" in cluster.run_failing("deny", "items", ids=tmp_path / name)
     for name, id_column in (
         ("a.txt", None),
         ("a.csv", "item"),
         ("a.parquet", "item_id"),
-        ("b.parquet", None),
+        ("b.parquet", "item_id"),
         ("c.parquet", "__index_level_0__"),
         ("b.csv", "__index_level_0__"),
     ):
@@ -232,11 +234,17 @@ def test_unreadable_embedding_column_is_not_replaced_by_another_list(cluster, tm
         ("title_embedding", [row.tobytes() for row in VECTORS]),
         ("embedding_json", [json.dumps(row) for row in rows]),
         ("model", pa.StructArray.from_arrays([pa.array(list(VECTORS.astype(np.int8)))], ["v"])),
+        ("features", [row.tobytes() for row in VECTORS]),
+        ("clip", [None, *(json.dumps(row) for row in rows[1:])]),
+        ("descriptor", [base64.b64encode(row.tobytes() * 4).decode() for row in VECTORS]),
         ("output", [{"model": "m", "values": row} for row in rows]),
     ):
         path = write_table(tmp_path / "a.parquet", {"id": IDS, name: embeddings, "bbox": rows})
         assert "set --embedding-column" in get_refusal(cluster, path)
     assert build_and_search_ids(cluster, path, embedding_column="bbox") == IDS
+    path = tmp_path / "a.jsonl"
+    path.write_text(json.dumps({"id": 1, "clip": "0.5 0.25 1 2 3", "bbox": rows[0]}))
+    assert "set --embedding-column" in get_refusal(cluster, path)
 
 
 def test_metadata_and_an_empty_staging_directory_of_a_copy_are_ignored(cluster, tmp_path):
@@ -340,10 +348,14 @@ def write_parts(output_directory, names):
     return paths
 
 
-def test_spark_partitions_with_an_empty_first_task_and_no_marker_are_built(cluster, tmp_path):
+def test_spark_partitions_with_an_empty_first_task_and_no_marker_need_a_row_count(
+    cluster, tmp_path
+):
     names = ["c=de/part-00001", "c=de/part-00002", "c=us/part-00002"]
     write_parts(tmp_path, [f"{name}-0a1b2c3d" for name in names])
-    assert cluster.build("spark", tmp_path, **OPTIONS)["vector_count"] == ROW_COUNT
+    assert "part 0 of" in get_refusal(cluster, tmp_path)
+    build = cluster.build("spark", tmp_path, expected_rows=ROW_COUNT, **OPTIONS)
+    assert build["vector_count"] == ROW_COUNT
 
 
 def test_spark_partitions_that_lost_task_zero_fail_the_expected_row_count(cluster, tmp_path):
@@ -351,6 +363,14 @@ def test_spark_partitions_that_lost_task_zero_fail_the_expected_row_count(cluste
     write_parts(tmp_path, [f"{name}-0a1b2c3d" for name in names])[0].unlink()
     error = get_refusal(cluster, tmp_path, expected_rows=ROW_COUNT)
     assert "90 rows in 3 files, but --expected-rows is 120" in error
+
+
+@pytest.mark.parametrize("directory_name", ["shard-2/out", "batch_2"])
+def test_directory_with_only_a_marker_is_refused(cluster, tmp_path, directory_name):
+    write_parts(tmp_path, [f"{directory_name.replace('2', number)}/part-0" for number in "01"])
+    (tmp_path / directory_name).mkdir(parents=True)
+    (tmp_path / directory_name / "_SUCCESS").touch()
+    assert f"{directory_name} has _SUCCESS but no vector file" in get_refusal(cluster, tmp_path)
 
 
 def test_directories_that_are_named_like_shards_need_an_option(cluster, tmp_path):

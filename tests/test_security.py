@@ -34,6 +34,7 @@ QUERY_METHODS = {
     "GetNodeStats",
     "GetClusterStatus",
     "GetIndex",
+    "GetSchema",
     "GetBuild",
     "ListBuilds",
     "ListWorkers",

@@ -1,10 +1,9 @@
 #include "bench/row_writer.h"
 
-#include <algorithm>
 #include <utility>
 
+#include "client/write_messages.h"
 #include "index/attributes/attribute_tuple.h"
-#include "rpc/write_limits.h"
 
 namespace flashvec {
 namespace {
@@ -37,19 +36,9 @@ std::optional<AttributeValue> DecodeKey(std::string_view key) {
   }
 }
 
-}  // namespace
-
-size_t GetMaxRowsPerWrite(size_t dimension, size_t value_count) {
-  constexpr size_t kMaxHeaderBytes = size_t{1} << 20;
-  constexpr size_t kMaxValueBytes = sizeof(bool) + sizeof(uint32_t) + kMaxAttributeStringBytes;
-  const size_t row_bytes =
-      sizeof(uint64_t) + dimension * sizeof(float) + value_count * kMaxValueBytes;
-  return std::min(kMaxWriteRowCount, (kMaxWriteRequestBytes - kMaxHeaderBytes) / row_bytes);
-}
-
-void SendRows(Client& client, WriteOperation operation, WriteBatch batch,
-              std::span<const std::string> attribute_names, const VectorBatch& rows,
-              std::function<void(WriteResult)> on_result) {
+// Sets the rows of `batch`, which then refers to `rows` and to the result.
+std::vector<AttributeArray> SetRows(std::span<const std::string> attribute_names,
+                                    const VectorBatch& rows, WriteBatch& batch) {
   std::vector<AttributeArray> attributes;
   for (const std::string& name : attribute_names) {
     attributes.emplace_back(name).values.reserve(rows.ids.size());
@@ -63,6 +52,22 @@ void SendRows(Client& client, WriteOperation operation, WriteBatch batch,
   batch.vectors = {rows.vectors.data(), rows.vectors.row_count() * rows.vectors.dimension()};
   batch.attributes = attributes;
   batch.has_signed_ids = rows.id_range.min_id < 0;
+  return attributes;
+}
+
+}  // namespace
+
+absl::StatusOr<v1::WriteRequest> ConvertRowsToRequest(std::span<const std::string> attribute_names,
+                                                      const VectorBatch& rows) {
+  WriteBatch batch;
+  const std::vector<AttributeArray> attributes = SetRows(attribute_names, rows, batch);
+  return CreateWriteRequest(batch);
+}
+
+void SendRows(Client& client, WriteOperation operation, WriteBatch batch,
+              std::span<const std::string> attribute_names, const VectorBatch& rows,
+              std::function<void(WriteResult)> on_result) {
+  const std::vector<AttributeArray> attributes = SetRows(attribute_names, rows, batch);
   client.WriteAsync(operation, batch, std::move(on_result));
 }
 

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "flashvec/internal/schema_service.grpc.pb.h"
 #include "storage/objects/version_files.h"
 
 namespace flashvec {
@@ -89,6 +90,18 @@ absl::StatusOr<v1::VersionInfo> ClusterConnection::FindVersion(
   return absl::FailedPreconditionError(absl::StrCat("index ", selector.index,
                                                     " does not serve the model tag \"",
                                                     selector.model_tag, "\"; see --model-tag"));
+}
+
+absl::StatusOr<pb::VersionManifest> ClusterConnection::ReadSchema(
+    const VersionSelector& selector) const {
+  ASSIGN_OR_RETURN(const v1::VersionInfo version, FindVersion(selector));
+  pb::GetSchemaRequest request;
+  request.set_index(selector.index);
+  request.set_version(version.version());
+  absl::StatusOr<pb::VersionManifest> schema = Call(&pb::SchemaService::Stub::GetSchema, request);
+  if (!absl::IsUnimplemented(schema.status())) return schema;
+  return absl::FailedPreconditionError(
+      "the leading controller runs an earlier release than this command; upgrade it first");
 }
 
 absl::StatusOr<StoredVersion> ClusterConnection::OpenVersion(

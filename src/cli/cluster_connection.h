@@ -67,6 +67,8 @@ class ClusterConnection {
                                                     const LeaderCallOptions& options = {}) const;
   absl::StatusOr<v1::IndexInfo> GetIndex(const std::string& index) const;
   absl::StatusOr<v1::VersionInfo> FindVersion(const VersionSelector& selector) const;
+  // Needs no access to the object store; see pb::SchemaService.
+  absl::StatusOr<pb::VersionManifest> ReadSchema(const VersionSelector& selector) const;
   absl::StatusOr<StoredVersion> OpenVersion(const VersionSelector& selector) const;
 
   // The configured addresses or, if there are none, those that the controller knows.

@@ -27,10 +27,12 @@ class ExportChecksTest : public ReaderFixture {
     }
   }
 
-  absl::Status CheckPattern(std::string_view pattern,
-                            std::vector<std::string> exclude_globs = {}) const {
+  absl::Status CheckPattern(std::string_view pattern, std::vector<std::string> exclude_globs = {},
+                            bool has_expected_row_count = false) const {
     const InputFile file = MakeLocalFile((directory_.path() / pattern).string());
-    return SelectInputFiles({&file, 1}, {.exclude_globs = std::move(exclude_globs)}).status();
+    return SelectInputFiles({&file, 1}, {.exclude_globs = std::move(exclude_globs),
+                                         .has_expected_row_count = has_expected_row_count})
+        .status();
   }
 };
 
@@ -278,18 +280,21 @@ TEST_F(ExportChecksTest, RemovesNoPrefixFromARelativePathIntoAnExistingDirectory
   EXPECT_THAT(CheckPattern("export"), IsInvalid("late/part-1.npy is missing"));
 }
 
-TEST_F(ExportChecksTest, RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemIsEmpty) {
+TEST_F(ExportChecksTest, RequiresPartZeroOfSparkPartitionsUnlessTheRowsAreCounted) {
   const auto check_parts = [&](std::initializer_list<std::string_view> names) {
     const std::string suffix = "-0a1b2c3d-4e5f.c000.snappy.parquet";
     WriteExport(absl::StrJoin(names, suffix + " ") + suffix);
-    return CheckPattern("export");
+    return CheckPattern("export", {}, /*has_expected_row_count=*/true);
   };
   EXPECT_OK(check_parts({"c=us/part-00001", "c=us/part-00002", "c=is/part-00002"}));
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("no _SUCCESS or --expected-rows"));
+  WriteFile("export/_SUCCESS", "");
+  EXPECT_OK(CheckPattern("export"));
   EXPECT_THAT(check_parts({"c=us/part-00001", "c=is/part-00003"}), IsInvalid("part 2 of"));
   EXPECT_OK(check_parts({"c=us/part-00003", "c=is/part-00008"}));
   EXPECT_OK(check_parts({"c=us/part-00001", "c=is/part-00002", "c=za/part-00002"}));
   std::filesystem::create_directory(directory_.path() / "export/c=de");
-  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 0 of"));
+  EXPECT_THAT(CheckPattern("export", {}, /*has_expected_row_count=*/true), IsInvalid("part 0 of"));
 }
 
 TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
@@ -298,7 +303,9 @@ TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
     EXPECT_THAT(CheckPattern(pattern), IsInvalid("has 2 of 3 parts")) << pattern;
   }
   WriteFile("export/shard-2-of-3/x/_SUCCESS", "");
-  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 2 is missing"));
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("shard-2-of-3/x has _SUCCESS but no vector file"));
+  EXPECT_THAT(CheckPattern("export", {}, /*has_expected_row_count=*/true),
+              IsInvalid("part 2 is missing"));
   WriteFile("export/shard-2-of-3/x/a.npy", "");
   for (const char* pattern : {"export", "export/shard-[02]-*", "export/shard-1-of-3"}) {
     EXPECT_EQ(CheckPattern(pattern), absl::OkStatus()) << pattern;
@@ -332,6 +339,10 @@ TEST_F(ExportChecksTest, RefusesAShardDirectoryWithAMarkerAndNoVectorFile) {
            "shard-0.parquet/a.npy shard-1.parquet/_SUCCESS",
            "chunk-0/a.npy chunk-1/_SUCCESS",
            "rank0/a.npy rank1/_SUCCESS",
+           "batch_1/a.npy batch_2/_SUCCESS",
+           "shard-0/a.npy shard-2/out/_SUCCESS",
+           "us/a.npy de/_SUCCESS",
+           "hour=1/a.npy hour=2/_SUCCESS",
        }) {
     WriteExport(names);
     EXPECT_THAT(CheckPattern("export", {"*.json", "*.log"}),
@@ -340,19 +351,22 @@ TEST_F(ExportChecksTest, RefusesAShardDirectoryWithAMarkerAndNoVectorFile) {
   }
   for (const char* name : {"x=1/_SUCCESS", "stats.json"}) {
     WriteExport(absl::StrCat("shard-1-of-2/x=1/a.npy shard-2-of-2/", name));
-    EXPECT_THAT(CheckPattern("export", {"*.json", "*.log"}), IsInvalid("has 1 of 2 parts")) << name;
+    EXPECT_THAT(CheckPattern("export", {"*.json", "*.log"}, /*has_expected_row_count=*/true),
+                IsInvalid("has 1 of 2 parts"))
+        << name;
   }
 }
 
-TEST_F(ExportChecksTest, AcceptsEmptyPartFilesEmptyPartitionsAndUnselectedShards) {
-  for (const char* names : {
-           "hour=1/a.npy hour=2/_SUCCESS",
-           "x/a.npy logs/shard-0/_SUCCESS",
-           "shard-1-of-2/a.npy shard-2-of-2/part-00000.parquet shard-2-of-2/_SUCCESS",
-       }) {
+TEST_F(ExportChecksTest, AcceptsEmptyPartFilesAndMarkersThatAreExcludedOrCounted) {
+  WriteExport("shard-1-of-2/a.npy shard-2-of-2/part-00000.parquet shard-2-of-2/_SUCCESS");
+  EXPECT_OK(CheckPattern("export"));
+  EXPECT_OK(CheckPattern("export/*/a*"));
+  for (const char* names : {"hour=1/a.npy hour=2/_SUCCESS", "x/a.npy logs/shard-0/_SUCCESS"}) {
     WriteExport(names);
-    EXPECT_EQ(CheckPattern("export"), absl::OkStatus()) << names;
-    EXPECT_EQ(CheckPattern("export/*/a*"), absl::OkStatus()) << names;
+    for (const char* pattern : {"export", "export/*/a*"}) {
+      EXPECT_OK(CheckPattern(pattern, {}, /*has_expected_row_count=*/true));
+      EXPECT_OK(CheckPattern(pattern, {"hour=2", "logs"}));
+    }
   }
 }
 

@@ -116,17 +116,19 @@ bool IsShardDirectoryName(const std::string& name) {
          (!IsPartitionDirectory(name) && std::regex_search(name, kPartCount));
 }
 
-// An interrupted copy may have only the marker of a shard. Unlike a shard, a partition such as
-// hour=3 is often empty.
-bool IsCommittedShard(const InputListing& listing, const FileInfo& directory) {
-  static const std::regex kNumberedShardName(
-      R"((^|[-_.])(part|shard|chunk|rank)(_?id)?[-_.=]?\d+(\.[a-z]+)?$)", std::regex::icase);
-  const std::string name = directory.base_name();
-  return listing.FindEntry(path(directory.path()) / kSuccessMarker) != nullptr &&
-         (IsShardDirectoryName(name) || std::regex_search(name, kNumberedShardName));
+// Returns a marker at any depth of `directory`, which has been listed and has no vector file. An
+// interrupted copy may have only the marker of a job.
+const FileInfo* FindMarkerWithoutRows(const InputListing& listing, const FileInfo& directory) {
+  const auto listed = listing.entries_by_directory().find(directory.path());
+  if (listed == listing.entries_by_directory().end() || IsHidden(directory)) return nullptr;
+  for (const FileInfo& entry : listed->second) {
+    if (entry.base_name() == kSuccessMarker) return &entry;
+    if (const FileInfo* marker = FindMarkerWithoutRows(listing, entry)) return marker;
+  }
+  return nullptr;
 }
 
-absl::Status CheckPartNumbers(const InputListing& listing) {
+absl::Status CheckPartNumbers(const InputListing& listing, bool has_expected_row_count) {
   // The selected files and their ancestors.
   std::set<path> selected_paths;
   std::set<path> selected_extensions;
@@ -145,10 +147,13 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
     }
     for (const FileInfo& entry : entries) {
       if (!MayHoldVectors(listing, selected_extensions, entry)) {
-        if (!selected_paths.contains(directory) || !IsCommittedShard(listing, entry)) continue;
-        return MakeIncompleteError(absl::StrCat(
-            entry.path(), " has ", kSuccessMarker,
-            " but no vector file, so the shard is either empty or not completely copied"));
+        if (!selected_paths.contains(directory) || has_expected_row_count) continue;
+        const FileInfo* marker = FindMarkerWithoutRows(listing, entry);
+        if (marker == nullptr) continue;
+        return MakeIncompleteError(
+            absl::StrCat(marker->dir_name(), " has ", kSuccessMarker,
+                         " but no vector file, so it is either not completely copied, or empty, "
+                         "which --expected-rows can show"));
       }
       if (entry.IsDirectory() && !IsShardDirectoryName(entry.base_name())) continue;
       files.push_back({.directory = directory,
@@ -158,13 +163,14 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
                        .is_directory = entry.IsDirectory()});
     }
   }
-  const std::optional<std::string> description = FindMissingPart(files, has_empty_partition);
+  const std::optional<std::string> description =
+      FindMissingPart(files, /*may_lack_task_zero=*/has_expected_row_count && !has_empty_partition);
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }
 
 }  // namespace
 
-absl::Status CheckExportIsComplete(InputListing& listing) {
+absl::Status CheckExportIsComplete(InputListing& listing, bool has_expected_row_count) {
   for (const std::string& selected_path : listing.selected_paths()) {
     for (const path& directory : GetJobDirectories(path(selected_path).parent_path())) {
       const absl::Status status = listing.ListDirectory(directory.string()).status();
@@ -173,7 +179,7 @@ absl::Status CheckExportIsComplete(InputListing& listing) {
   }
   RETURN_IF_ERROR(CheckCommitted(listing));
   RETURN_IF_ERROR(CheckPartsAreCommitted(listing));
-  RETURN_IF_ERROR(CheckPartNumbers(listing));
+  RETURN_IF_ERROR(CheckPartNumbers(listing, has_expected_row_count));
   ASSIGN_OR_RETURN(const std::optional<std::string> description, FindMissingFile(listing));
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }

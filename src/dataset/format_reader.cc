@@ -4,14 +4,18 @@
 #include <regex>
 
 #include <absl/log/check.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <arrow/util/uri.h>
 
+#include "dataset/index_columns.h"
 #include "index/attributes/attribute_tuple.h"
+#include "index/attributes/key_conversion.h"
 #include "index/types.h"
 #include "util/status_macros.h"
 
@@ -109,16 +113,26 @@ absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expecte
       row, absl::StrFormat("the dimension is %d, but that of row 0 is %d", actual, expected));
 }
 
+std::string_view FindPartitionDirectory(std::string_view path, std::string_view column) {
+  const std::string prefix = absl::StrCat("/", column, "=");
+  const size_t position = path.substr(0, path.rfind('/')).rfind(prefix);
+  if (position == std::string_view::npos) return {};
+  return path.substr(0, path.find('/', position + prefix.size()));
+}
+
 std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column,
                                             const VectorReaderOptions& options) {
+  const std::string_view directory = FindPartitionDirectory(path, column);
+  if (directory.empty()) return std::nullopt;
   const std::string prefix = absl::StrCat("/", column, "=");
-  path = path.substr(0, path.rfind('/'));
-  const size_t position = path.rfind(prefix);
-  if (position == std::string_view::npos) return std::nullopt;
-  path.remove_prefix(position + prefix.size());
-  const std::string value = arrow::util::UriUnescape(path.substr(0, path.find('/')));
+  const std::string value =
+      arrow::util::UriUnescape(directory.substr(directory.rfind(prefix) + prefix.size()));
   // DuckDB writes the second.
   if (value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL") return std::string();
+  if (const auto type = options.attribute_types.find(std::string(column));
+      type != options.attribute_types.end() && type->second == KeyType::kFloat) {
+    return ParseDecimalKey(value).value_or(MakeStringKey(value));
+  }
   if (std::ranges::count(options.string_partition_columns, column) > 0) return MakeStringKey(value);
   if (value == "true" || value == "false") return MakeBooleanKey(value == "true");
   const bool is_integer_column = std::ranges::count(options.integer_partition_columns, column) > 0;
@@ -166,6 +180,29 @@ void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<
     ranges.push_back({first_row, row_count});
     first_row += row_count;
   }
+}
+
+bool MayBeVectorText(std::string_view value, size_t dimension) {
+  // Shorter words are names or digests.
+  constexpr size_t kMaxWordBytes = 64;
+  // Fewer numbers are a location or a date, unless the list is as short.
+  constexpr size_t kMinNumberCount = 16;
+  const auto is_base64 = [](char byte) {
+    return absl::ascii_isalnum(byte) || absl::StrContains("+/=\n", byte);
+  };
+  if (value.size() > kMaxWordBytes && std::ranges::all_of(value, is_base64) &&
+      std::ranges::any_of(value, absl::ascii_isdigit)) {
+    return true;
+  }
+  size_t token_count = 0;
+  size_t number_count = 0;
+  for (const std::string_view token :
+       absl::StrSplit(value, absl::ByAnyChar(",;|:()[]{} \t\n"), absl::SkipEmpty())) {
+    ++token_count;
+    if (double number = 0; absl::SimpleAtod(token, &number)) ++number_count;
+  }
+  return number_count >= std::clamp<size_t>(dimension, 2, kMinNumberCount) &&
+         2 * number_count > token_count;
 }
 
 std::string DescribeQueryColumnConflict(std::string_view name, std::string_view other_name) {
@@ -223,7 +260,7 @@ absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription>
 absl::StatusOr<std::optional<size_t>> FindIdColumn(std::span<const ColumnDescription> columns,
                                                    std::string_view name) {
   const std::vector<size_t> ids = FindColumns(columns, [&](const ColumnDescription& column) {
-    return name.empty() ? absl::EqualsIgnoreCase(column.name, "id") : column.name == name;
+    return name.empty() ? IsDefaultIdColumn(column.name) : column.name == name;
   });
   if (ids.size() > 1) {
     return MakeColumnError(columns, "several columns could hold the ids, so set --id-column");

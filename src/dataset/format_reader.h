@@ -39,6 +39,9 @@ absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expecte
 absl::Status AppendAttribute(uint64_t row, std::string_view column,
                              const absl::StatusOr<std::string>& key, std::string& tuple);
 
+// The prefix of `path` that ends with its innermost directory "`column`=value", or an empty string.
+std::string_view FindPartitionDirectory(std::string_view path, std::string_view column);
+
 // The attribute key of the innermost directory "`column`=value" of `path`. Hive, Spark and Arrow
 // store a partition column only there.
 std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column,
@@ -66,9 +69,13 @@ struct ColumnDescription {
   // False for a number, a boolean or a time. Text, bytes, nested values and nulls may stand for a
   // vector.
   bool can_encode_vector = false;
-  // Whether it has a list at any depth that could be an embedding.
+  // Whether it has a list at any depth, bytes or text that could be an embedding.
   bool contains_vector = false;
 };
+
+// Whether the text `value` has the form of a vector that could take the role of a list of
+// `dimension` numbers: it is base64, or consists of numbers.
+bool MayBeVectorText(std::string_view value, size_t dimension);
 
 // The advice for a query log with vectors of one dimension in two columns.
 std::string DescribeQueryColumnConflict(std::string_view name, std::string_view other_name);

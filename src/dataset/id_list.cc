@@ -36,32 +36,41 @@ bool IsIdName(const std::string& name) {
   return std::regex_match(name, kIdName) || std::regex_match(name, kSynonym);
 }
 
-struct IdColumnSelection {
-  size_t id_index = 0;
-  // An unnamed pandas index. It may hold the ids instead, unless its values are the row indices.
-  std::optional<size_t> row_counter_index;
-};
-
-absl::StatusOr<IdColumnSelection> SelectIdColumn(std::span<const ColumnDescription> columns,
-                                                 const IdListOptions& options) {
-  ASSIGN_OR_RETURN(const std::optional<size_t> index, FindIdColumn(columns, options.id_column));
-  if (index || columns.size() == 1) return IdColumnSelection{index.value_or(0)};
-  // By default pandas adds its unnamed index: first in CSV, and last in Parquet.
-  for (size_t i = 0; columns.size() == 2 && i < 2; ++i) {
-    const ColumnDescription& other = columns[1 - i];
-    if (!other.name.empty() && other.name != kUnnamedPandasIndex) continue;
-    if (!other.can_hold_ids) return IdColumnSelection{i};
-    if (IsIdName(columns[i].name)) return IdColumnSelection{i, 1 - i};
+absl::StatusOr<size_t> SelectIdColumn(std::span<const ColumnDescription> columns,
+                                      const IdListOptions& options) {
+  // By default pandas adds its unnamed index, and a trailing delimiter also makes an unnamed
+  // column.
+  const auto is_unnamed = [](const std::string& name) {
+    return name.empty() || name == kUnnamedPandasIndex;
+  };
+  std::vector<std::string> names;
+  for (const ColumnDescription& column : columns) {
+    if (!is_unnamed(column.name)) names.push_back(column.name);
   }
-  return MakeColumnError(columns, "no column is named 'id', so set --id-column");
-}
-
-absl::Status CheckRowCounter(const absl::StatusOr<absl::int128>& value, uint64_t row,
-                             std::span<const ColumnDescription> columns) {
-  if (value.ok() && *value == row) return absl::OkStatus();
-  return MakeColumnError(
-      columns, absl::StrCat("the unnamed index could hold the ids, so set --id-column to ",
-                            kUnnamedPandasIndex, " for it, or to the other column"));
+  std::string id_column = options.id_column;
+  IndexColumns index_columns;
+  if (id_column.empty() && (names.size() != 1 || !IsDefaultIdColumn(names[0]))) {
+    ASSIGN_OR_RETURN(index_columns, options.read_index_columns());
+    ASSIGN_OR_RETURN(id_column, InheritIdColumn(index_columns, names));
+  }
+  ASSIGN_OR_RETURN(const std::optional<size_t> index, FindIdColumn(columns, id_column));
+  if (index) return *index;
+  const auto is_candidate = [&](const ColumnDescription& column) {
+    return column.can_hold_ids || !is_unnamed(column.name);
+  };
+  if (std::ranges::count_if(columns, is_candidate) != 1) {
+    const bool has_unnamed_index =
+        std::ranges::count(columns, kUnnamedPandasIndex, &ColumnDescription::name) > 0;
+    return MakeColumnError(
+        columns, absl::StrCat("no column is named 'id'",
+                              has_unnamed_index ? ", and the unnamed index could hold the ids" : "",
+                              ", so set --id-column"));
+  }
+  const auto column = std::ranges::find_if(columns, is_candidate);
+  if (std::ranges::count(index_columns.attribute_names, column->name) > 0) {
+    return MakeColumnError(columns, "the only column is an attribute, so set --id-column");
+  }
+  return column - columns.begin();
 }
 
 // A DataFrame without columns is written without rows, so only the metadata has its ids.
@@ -89,16 +98,8 @@ absl::StatusOr<Ids> ReadParquetIds(const ByteSource& source, const IdListOptions
   Ids ids(table.row_count());
   if (ids.empty()) return ids;
   const std::vector<ColumnDescription> columns = table.DescribeColumns();
-  ASSIGN_OR_RETURN(const IdColumnSelection selection, SelectIdColumn(columns, options));
-  if (selection.row_counter_index) {
-    ParquetTable counter;
-    RETURN_IF_ERROR(counter.Open(source));
-    RETURN_IF_ERROR(counter.SelectIdColumn(*selection.row_counter_index));
-    for (size_t row = 0; row < ids.size(); ++row) {
-      RETURN_IF_ERROR(CheckRowCounter(counter.ReadIdValue(row, IdSyntax::kAny), row, columns));
-    }
-  }
-  RETURN_IF_ERROR(table.SelectIdColumn(selection.id_index));
+  ASSIGN_OR_RETURN(const size_t id_index, SelectIdColumn(columns, options));
+  RETURN_IF_ERROR(table.SelectIdColumn(id_index));
   for (size_t row = 0; row < ids.size(); ++row) {
     ASSIGN_OR_RETURN(const absl::int128 value, table.ReadIdValue(row, IdSyntax::kAny));
     ids[row] = static_cast<uint64_t>(value);
@@ -118,6 +119,7 @@ bool IsColumnName(std::string_view field) {
 }
 
 bool IsHeader(CsvRow fields, const IdListOptions& options) {
+  if (options.has_no_header) return false;
   // pandas names a column by its index if it has no name.
   if (!options.id_column.empty() && std::ranges::count(fields, options.id_column) > 0) return true;
   const auto is_id = [](std::string_view field) { return ParseId(field).ok(); };
@@ -141,31 +143,27 @@ absl::Status CheckEmptyList(std::span<const ColumnDescription> columns,
                    "'; a list without ids needs the header 'id', or that of --id-column"));
 }
 
-// pandas writes the header "0" for a Series or column without a name. The row is an id if the file
-// is not named as a table. If the file repeats that id, both readings agree.
-absl::Status CheckFirstIdIsNotHeader(std::string_view path, const Ids& ids) {
-  const bool is_table =
-      absl::EndsWithIgnoreCase(path, ".csv") || absl::EndsWithIgnoreCase(path, ".tsv");
-  if (!is_table || ids[0] != 0 || std::ranges::count(ids, 0) > 1) return absl::OkStatus();
+// pandas writes the header "0" for a Series or column without a name. If the file repeats that id,
+// both readings agree.
+absl::Status CheckFirstIdIsNotHeader(const Ids& ids) {
+  if (ids[0] != 0 || std::ranges::count(ids, 0) > 1) return absl::OkStatus();
   return absl::InvalidArgumentError(
       "the first row '0' may be an id, or the header that pandas gives a column without a name; "
-      "pass --id-column 0 if it is the header, and otherwise add the header 'id' or name the file "
-      "*.txt");
+      "pass --id-column 0 if it is the header, and --no-header if it is an id");
 }
 
-absl::StatusOr<Ids> ReadTextIds(std::string_view path, const ByteSource& source,
-                                const IdListOptions& options) {
+absl::StatusOr<Ids> ReadTextIds(const ByteSource& source, const IdListOptions& options) {
   Ids ids;
   std::vector<ColumnDescription> columns;
-  IdColumnSelection selection;
+  size_t id_index = 0;
   RETURN_IF_ERROR(ReadCsvRows(source, [&](CsvRow fields) -> absl::Status {
     if (ids.empty() && columns.empty() && IsHeader(fields, options)) {
       for (const std::string_view name : fields) {
         columns.push_back(
             {.name = name.empty() && columns.empty() ? kUnnamedPandasIndex : std::string(name),
-             .can_hold_ids = true});
+             .can_hold_ids = !name.empty() || columns.empty()});
       }
-      ASSIGN_OR_RETURN(selection, SelectIdColumn(columns, options));
+      ASSIGN_OR_RETURN(id_index, SelectIdColumn(columns, options));
       return absl::OkStatus();
     }
     if (columns.empty() && fields.size() > 1) {
@@ -178,16 +176,11 @@ absl::StatusOr<Ids> ReadTextIds(std::string_view path, const ByteSource& source,
           absl::StrCat("no header names the column '", options.id_column,
                        "' of --id-column; omit the option if every line is an id"));
     }
-    // A trailing delimiter also makes an unnamed column, of empty fields.
-    if (const auto index = selection.row_counter_index; index && !fields[*index].empty()) {
-      RETURN_IF_ERROR(
-          CheckRowCounter(ParseIdValue(fields[*index], IdSyntax::kAny), ids.size(), columns));
-    }
-    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(fields[selection.id_index]));
+    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(fields[id_index]));
     return CheckIdCount(ids.size(), options);
   }));
   if (ids.empty()) RETURN_IF_ERROR(CheckEmptyList(columns, options));
-  if (columns.empty()) RETURN_IF_ERROR(CheckFirstIdIsNotHeader(path, ids));
+  if (columns.empty() && !options.has_no_header) RETURN_IF_ERROR(CheckFirstIdIsNotHeader(ids));
   return ids;
 }
 
@@ -195,7 +188,7 @@ absl::StatusOr<Ids> ReadTableIds(const InputFile& file, const IdListOptions& opt
   ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
   const absl::StatusOr<FileFormat> format = DetectFileFormat(file.path, source);
   if (!format.ok() || (source.size() == 0 && !HasExtension(file.path))) {
-    return ReadTextIds(file.path, source, options);
+    return ReadTextIds(source, options);
   }
   if (*format == FileFormat::kParquet) return ReadParquetIds(source, options);
   return absl::InvalidArgumentError("an id list must be text, CSV, Parquet, .u64bin or .npy");

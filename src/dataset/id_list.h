@@ -2,18 +2,25 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include <absl/status/statusor.h>
 
+#include "dataset/index_columns.h"
 #include "dataset/input_file.h"
 
 namespace flashvec {
 
 struct IdListOptions {
-  // CSV and Parquet. Empty selects "id", or the only column.
+  // CSV and Parquet. Empty selects the id column of the index, or else "id", or else the only
+  // column unless that is an attribute.
   std::string id_column;
+  // Text. The first line is an id, even if it is "0".
+  bool has_no_header = false;
+  // Called at most once, and only if the names of the file's columns do not decide.
+  std::function<absl::StatusOr<IndexColumns>()> read_index_columns = [] { return IndexColumns(); };
   // More than a denylist or a query accepts; it keeps a wrong file from being read whole.
   uint64_t max_id_count = 10'000'000;
 };

@@ -63,7 +63,7 @@ absl::StatusOr<std::vector<InputFile>> SelectInputFiles(std::span<const InputFil
     if (!options.allows_table_files) RETURN_IF_ERROR(CheckNotInTable(listing));
     RETURN_IF_ERROR(CheckAllFilesAreRead(listing, ids_identity));
     if (!options.allows_incomplete_export && !is_one_named_file) {
-      RETURN_IF_ERROR(CheckExportIsComplete(listing));
+      RETURN_IF_ERROR(CheckExportIsComplete(listing, options.has_expected_row_count));
     }
   }
   std::erase_if(files, [&](const InputFile& file) {

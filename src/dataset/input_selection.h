@@ -17,6 +17,8 @@ struct InputSelectionOptions {
   std::vector<std::string> exclude_globs;
   bool allows_incomplete_export = false;
   bool allows_table_files = false;
+  // The caller compares the row count with one that the export's writer has reported.
+  bool has_expected_row_count = false;
   // Orders all files by MakeNumericSortKey, instead of by pattern and then bytewise.
   bool sorts_numerically = false;
   // The id file, which may be among the files of a pattern and is not selected.

@@ -14,6 +14,7 @@
 #include "dataset/line_cursor.h"
 #include "dataset/scalar_type.h"
 #include "index/attributes/attribute_tuple.h"
+#include "index/attributes/key_conversion.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -27,9 +28,10 @@ absl::StatusOr<absl::int128> DecodeId(std::string_view field, simdjson::dom::ele
   if (std::string_view text; element.get(text) == SUCCESS && ParseId(text).ok()) {
     return ParseIdValue(text, IdSyntax::kCanonical);
   }
-  return absl::InvalidArgumentError(absl::StrCat("field '", field, "' is ",
-                                                 simdjson::minify(element).substr(0, 64),
-                                                 "; expected a 64-bit integer"));
+  const std::string json = simdjson::minify(element);
+  return absl::InvalidArgumentError(absl::StrCat(
+      "field '", field, "' is ", GetRewrittenNumber(element).value_or(json).substr(0, 64),
+      "; expected a 64-bit integer"));
 }
 
 struct AttributeField {
@@ -44,7 +46,11 @@ absl::StatusOr<std::string> DecodeScalarKey(simdjson::dom::element value) {
   if (value.is_string()) return MakeStringKey(value.get_string().value_unsafe());
   if (value.is_int64()) return MakeIntegerKey(value.get_int64().value_unsafe());
   if (double number = 0; !value.is_uint64() && value.get(number) == simdjson::SUCCESS) {
-    return MakeFloatKey(std::abs(number) == kJsonInfinity ? number * HUGE_VAL : number);
+    return MakeFloatKey(number);
+  }
+  if (const auto text = GetRewrittenNumber(value)) return ParseDecimalKey(*text);
+  if (value[kJsonInvalidStringKey].is_string()) {
+    return absl::InvalidArgumentError("the string has an unpaired surrogate, which UTF-8 lacks");
   }
   return absl::InvalidArgumentError(absl::StrCat(
       "the value is ", value.is_number() ? simdjson::minify(value) : "nested",
@@ -92,6 +98,16 @@ size_t GetMaxNumberListSize(simdjson::dom::element element, size_t max_size) {
   return size;
 }
 
+// `flashvec get` writes these fields, or the first four for an id that it does not find.
+bool IsRowOfGet(simdjson::dom::object object) {
+  constexpr std::string_view kNames[] = {"id",       "found",  "version",
+                                         "revision", "vector", "attributes"};
+  if (object.size() != 4 && object.size() != std::size(kNames)) return false;
+  return std::ranges::all_of(std::span(kNames).first(object.size()), [&](std::string_view name) {
+    return object[name].error() == simdjson::SUCCESS;
+  });
+}
+
 struct Embedding {
   simdjson::dom::array components;
   uint64_t dimension = 0;
@@ -102,8 +118,9 @@ struct Embedding {
 absl::Status DecodeNumbers(uint64_t row, simdjson::dom::array numbers, std::span<float> output) {
   size_t index = 0;
   for (const simdjson::dom::element element : numbers) {
-    double value = 0;
-    if (element.get(value) != simdjson::SUCCESS) {
+    const double value = element.is_number() ? element.get_double().value_unsafe()
+                                             : GetNumber(element).value_or(NAN);
+    if (std::isnan(value)) {
       output[index] = NAN;
       return MakeRowError(row, absl::StrCat("component ", index, " is not a number"));
     }
@@ -156,11 +173,7 @@ class JsonLinesReader final : public VectorReader {
     options_ = options;
     accepts_invalid_vectors_ = options.accepts_invalid_vectors;
     for (const std::string& name : options.attribute_columns) {
-      const std::optional<std::string> partition_key = FindPartitionKey(path, name, options);
-      if (ignores_vectors_ && !partition_key && object[name].error() != simdjson::SUCCESS) {
-        return MakeColumnError(columns, absl::StrCat("no column is named '", name, "'"));
-      }
-      attribute_fields_.push_back({name, partition_key.value_or("")});
+      attribute_fields_.push_back({name, FindPartitionKey(path, name, options).value_or("")});
     }
     if (ignores_vectors_) return absl::OkStatus();
     ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
@@ -170,6 +183,23 @@ class JsonLinesReader final : public VectorReader {
   }
 
   const VectorSchema& schema() const override { return schema_; }
+
+  absl::Status VisitOtherColumns(ColumnVisitor visit) override {
+    LineCursor cursor(source_, 0);
+    std::vector<std::string> names;
+    for (uint64_t row = 0;; ++row) {
+      ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
+      if (line.empty()) return absl::OkStatus();
+      ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
+      names.clear();
+      for (const auto [name, value] : object) {
+        if ((ignores_vectors_ || name != embedding_field_) && (ignores_ids_ || name != id_field_)) {
+          names.emplace_back(name);
+        }
+      }
+      visit(names);
+    }
+  }
 
   absl::StatusOr<std::vector<RowRange>> SplitRows(uint64_t max_row_count) override {
     std::vector<RowRange> ranges;
@@ -219,9 +249,33 @@ class JsonLinesReader final : public VectorReader {
   absl::StatusOr<simdjson::dom::object> ParseObject(uint64_t row, std::string_view line) {
     simdjson::dom::object object;
     const simdjson::error_code error = ParseJson(parser_, line).get(object);
-    if (error == simdjson::SUCCESS) return object;
+    if (error == simdjson::SUCCESS) {
+      return IsRowOfGet(object) ? FlattenRowOfGet(row, object) : object;
+    }
     return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 (",
                                           simdjson::error_message(error), ")"));
+  }
+
+  // Returns the id, the vector and the attributes as the fields of one object.
+  absl::StatusOr<simdjson::dom::object> FlattenRowOfGet(uint64_t row,
+                                                        simdjson::dom::object object) {
+    simdjson::dom::object attributes;
+    if (object["attributes"].get(attributes) != simdjson::SUCCESS) {
+      return MakeRowError(row, "`flashvec get` did not find this id; remove the row");
+    }
+    std::string json = simdjson::minify(attributes);
+    json.back() = attributes.size() > 0 ? ',' : ' ';
+    for (const std::string_view name : {"id", "vector"}) {
+      const std::string value = simdjson::minify(object[name].value_unsafe());
+      if (simdjson::dom::element attribute; attributes[name].get(attribute) != simdjson::SUCCESS) {
+        absl::StrAppend(&json, "\"", name, "\":", value, ",");
+      } else if (simdjson::minify(attribute) != value) {
+        return MakeRowError(row, absl::StrCat("a field and an attribute are named '", name, "'"));
+      }
+    }
+    json.back() = '}';
+    if (parser_.parse(json).get(object) == simdjson::SUCCESS) return object;
+    return MakeRowError(row, "the row is not a result of `flashvec get`");
   }
 
   // Updates a RowRange::stored_attribute_mask. Parses only a line that can have a new field.
@@ -281,8 +335,12 @@ class JsonLinesReader final : public VectorReader {
     for (const auto [name, value] : object) {
       columns.push_back(
           {.name = std::string(name),
-           .can_encode_vector = !value.is_number() && !value.is_bool(),
-           .contains_vector = GetMaxNumberListSize(value, max_size) >= schema_.dimension});
+           .can_encode_vector = !GetNumber(value) && !value.is_bool(),
+           .contains_vector =
+               value.is_string()
+                   ? !options_.is_query_log &&
+                         MayBeVectorText(value.get_string().value_unsafe(), schema_.dimension)
+                   : GetMaxNumberListSize(value, max_size) >= schema_.dimension});
     }
     const absl::Status status = CheckEmbeddingIsUnambiguous(columns, embedding_field_, options_);
     return status.ok() ? status : MakeRowError(row, status.message());

@@ -52,6 +52,23 @@ TEST_F(JsonLinesReaderTest, ReadsAnInfiniteAttribute) {
             MakeFloatKey(-HUGE_VAL));
 }
 
+TEST_F(JsonLinesReaderTest, ReadsAnAttributeExactlyOrRefusesIt) {
+  // The unused field makes the reader rewrite the line.
+  for (const std::string_view other_field : {"1", "Infinity"}) {
+    const auto read_price = [&](std::string_view text) {
+      return ReadBytes(
+          "a.json", absl::StrCat(R"({"v": [1], "x": )", other_field, R"(, "price": )", text, "}"),
+          {.attribute_columns = {"price"}});
+    };
+    for (const auto& [text, number] : {std::pair("1e308", 1e308), std::pair("-1e308", -1e308),
+                                       std::pair("1000000000000000000000", 1e21)}) {
+      EXPECT_EQ(read_price(text).value().attribute_tuples.at(0).substr(1), MakeFloatKey(number));
+    }
+    EXPECT_THAT(read_price("1000000000000000000001"), IsInvalid("more digits"));
+    EXPECT_THAT(read_price(R"("a\ud83d")"), IsInvalid("unpaired surrogate"));
+  }
+}
+
 TEST_F(JsonLinesReaderTest, RefusesToGuessTheEmbeddingField) {
   for (const char* text :
        {R"({"embedding": null, "bbox": [1, 2]})", R"({"embedding": "[1, 2, 3]", "bbox": [1, 2]})",

@@ -1,5 +1,6 @@
 #include "dataset/json_text.h"
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 
@@ -23,44 +24,65 @@ bool StartsWithSurrogate(std::string_view text, uint32_t first_code) {
          code / 1024 == first_code / 1024;
 }
 
-// `json` starts with a backslash.
+// `json` starts with a backslash. Returns an empty string for an unpaired surrogate.
 std::string_view ConsumeEscape(std::string_view& json) {
   const bool is_high = StartsWithSurrogate(json, kFirstHighSurrogate);
   const bool is_pair =
       is_high && StartsWithSurrogate(json.substr(kUnicodeEscapeBytes), kFirstLowSurrogate);
   if (!is_pair && (is_high || StartsWithSurrogate(json, kFirstLowSurrogate))) {
-    json.remove_prefix(kUnicodeEscapeBytes);
-    return "\\ufffd";
+    json.remove_prefix(std::min(kUnicodeEscapeBytes, json.size()));
+    return "";
   }
   const std::string_view escape = json.substr(0, is_pair ? 2 * kUnicodeEscapeBytes : 2);
   json.remove_prefix(escape.size());
   return escape;
 }
 
+// `json` starts with a double quote.
+std::string ConsumeString(std::string_view& json) {
+  std::string result = "\"";
+  json.remove_prefix(1);
+  bool is_valid = true;
+  while (!json.empty() && json[0] != '"') {
+    if (json[0] == '\\') {
+      const std::string_view escape = ConsumeEscape(json);
+      is_valid &= !escape.empty();
+      result.append(escape.empty() ? "\\ufffd" : escape);
+    } else {
+      result.push_back(json[0]);
+      json.remove_prefix(1);
+    }
+  }
+  if (absl::ConsumePrefix(&json, "\"")) result.push_back('"');
+  if (is_valid || absl::StripLeadingAsciiWhitespace(json).starts_with(':')) return result;
+  return absl::StrCat("{\"", kJsonInvalidStringKey, "\":", result, "}");
+}
+
 std::string RewriteLiteral(std::string_view literal) {
   double value = 0;
   if (!absl::SimpleAtod(literal, &value)) return std::string(literal);
   if (std::isnan(value)) return "null";
-  if (std::isinf(value)) return absl::StrCat(std::copysign(kJsonInfinity, value));
   const bool is_integer = literal.find_first_of(".eE") == std::string_view::npos;
-  return absl::StrCat(literal, is_integer && !ParseId(literal).ok() ? ".0" : "");
+  if (std::isinf(value)) {
+    literal = value > 0 ? "Infinity" : "-Infinity";
+  } else if (!is_integer || ParseId(literal).ok()) {
+    return std::string(literal);
+  }
+  return absl::StrCat("{\"", kJsonNumberKey, "\":\"", literal, "\"}");
 }
 
 }  // namespace
 
 std::string ReplaceNonFiniteNumbers(std::string_view json) {
   std::string result;
-  bool is_in_string = false;
   while (!json.empty()) {
-    const std::string_view literal =
-        json.substr(0, is_in_string ? 0 : json.find_first_of("\"{}[],: \t\r\n"));
+    const std::string_view literal = json.substr(0, json.find_first_of("\"{}[],: \t\r\n"));
     if (!literal.empty()) {
       result.append(RewriteLiteral(literal));
       json.remove_prefix(literal.size());
-    } else if (json[0] == '\\') {
-      result.append(ConsumeEscape(json));
+    } else if (json[0] == '"') {
+      result.append(ConsumeString(json));
     } else {
-      if (json[0] == '"') is_in_string = !is_in_string;
       result.push_back(json[0]);
       json.remove_prefix(1);
     }

@@ -5,11 +5,14 @@
 
 namespace flashvec {
 
-// Stands for an infinite number, which simdjson cannot represent.
-inline constexpr double kJsonInfinity = 1e308;
+// The keys of objects that stand for a value which simdjson refuses, and have its text as a string.
+// The first is that of MongoDB Extended JSON.
+inline constexpr char kJsonNumberKey[] = "$numberDecimal";
+inline constexpr char kJsonInvalidStringKey[] = "$invalidString";
 
-// Rewrites what Python and JavaScript write but simdjson refuses: NaN as null, infinite numbers as
-// kJsonInfinity, integers beyond 64 bits as fractions, and unpaired surrogates as U+FFFD.
+// Rewrites what Python and JavaScript write but simdjson refuses: NaN as null, infinite numbers and
+// integers beyond 64 bits with kJsonNumberKey, unpaired surrogates as U+FFFD, and a value that has
+// one with kJsonInvalidStringKey.
 std::string ReplaceNonFiniteNumbers(std::string_view json);
 
 // Removes a leading byte order mark and whitespace, which the parser ignores.

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <cstdint>
 
+#include <absl/strings/numbers.h>
+
 #include "dataset/json_text.h"
 
 namespace flashvec {
@@ -15,12 +17,26 @@ simdjson::simdjson_result<simdjson::dom::element> ParseJson(simdjson::dom::parse
   return parser.parse(json);
 }
 
+std::optional<std::string_view> GetRewrittenNumber(simdjson::dom::element element) {
+  std::string_view text;
+  if (element[kJsonNumberKey].get(text) != simdjson::SUCCESS) return std::nullopt;
+  return text;
+}
+
+std::optional<double> GetNumber(simdjson::dom::element element) {
+  double number = 0;
+  if (element.get(number) == simdjson::SUCCESS ||
+      absl::SimpleAtod(GetRewrittenNumber(element).value_or(""), &number)) {
+    return number;
+  }
+  return std::nullopt;
+}
+
 bool ContainsNumbers(simdjson::dom::element element) {
   simdjson::dom::array array;
   if (element.get(array) != simdjson::SUCCESS) return false;
   for (const simdjson::dom::element value : array) {
-    double number = 0;
-    if (value.get(number) == simdjson::SUCCESS && std::abs(number) != kJsonInfinity) return true;
+    if (std::isfinite(GetNumber(value).value_or(NAN))) return true;
   }
   return false;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string_view>
 
 #include <simdjson.h>
@@ -12,6 +13,12 @@ namespace flashvec {
 // simdjson requires. The result is valid until `parser` is used again.
 simdjson::simdjson_result<simdjson::dom::element> ParseJson(simdjson::dom::parser& parser,
                                                             std::string_view text);
+
+// Returns the text of a number that ParseJson has rewritten.
+std::optional<std::string_view> GetRewrittenNumber(simdjson::dom::element element);
+
+// Also returns the nearest value of a rewritten number.
+std::optional<double> GetNumber(simdjson::dom::element element);
 
 // One finite number suffices, so that an invalid component is reported as such.
 bool ContainsNumbers(simdjson::dom::element element);

@@ -13,6 +13,7 @@
 
 #include "dataset/arrow_status.h"
 #include "index/attributes/attribute_tuple.h"
+#include "index/attributes/key_conversion.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -29,19 +30,18 @@ absl::StatusOr<std::string> DecodeNumberText(const ArrowCell& cell) {
   const std::string text = scalar->ToString();
   const bool has_fraction = arrow::is_decimal(scalar->type->id()) &&
                             static_cast<const arrow::DecimalType&>(*scalar->type).scale() > 0;
-  if (double value = 0; has_fraction && absl::SimpleAtod(text, &value)) return MakeFloatKey(value);
+  if (has_fraction) return ParseDecimalKey(text);
   if (int64_t value = 0; absl::SimpleAtoi(text, &value)) return MakeIntegerKey(value);
   return absl::InvalidArgumentError(absl::StrCat(text, " is not a signed 64-bit integer"));
 }
 
-// Rounds down to microseconds, and saturates.
-std::string DecodeTimestamp(const ArrowCell& cell) {
+absl::StatusOr<std::string> DecodeTimestamp(const ArrowCell& cell) {
   constexpr absl::Duration kUnits[] = {absl::Seconds(1), absl::Milliseconds(1),
                                        absl::Microseconds(1), absl::Nanoseconds(1)};
   const auto unit = static_cast<const arrow::TimestampType&>(*cell.array->type()).unit();
   const absl::Time time =
       absl::UnixEpoch() + kUnits[unit] * GetCellValue<arrow::TimestampArray>(cell);
-  return MakeIntegerKey(absl::ToUnixMicros(time), KeyType::kTimestamp);
+  return MakeTimestampKey(time);
 }
 
 absl::StatusOr<std::string> DecodeList(const ListRow& list) {

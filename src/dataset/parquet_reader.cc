@@ -254,15 +254,47 @@ class ParquetReader final : public VectorReader {
     return sizes;
   }
 
+  // Whether the column `column_index` has bytes, or text that MayBeVectorText accepts in its first
+  // row with a value.
+  absl::StatusOr<bool> MayEncodeVectors(size_t column_index,
+                                        const VectorReaderOptions& options) const {
+    ParquetTable column;
+    RETURN_IF_ERROR(column.Open(source_, options.max_decoder_bytes));
+    column.SelectValueColumn(column_index);
+    for (uint64_t row = 0; row < column.row_count(); ++row) {
+      ASSIGN_OR_RETURN(const ArrowCell cell, column.ReadValue(row));
+      if (cell.array->IsNull(cell.index)) continue;
+      const arrow::Type::type type = cell.array->type_id();
+      if (type == arrow::Type::BINARY || type == arrow::Type::LARGE_BINARY ||
+          type == arrow::Type::BINARY_VIEW || type == arrow::Type::FIXED_SIZE_BINARY) {
+        return true;
+      }
+      const std::string key = DecodeAttributeKey(cell).value_or("");
+      if (key == MakeStringKey("")) continue;
+      return GetKeyType(key) == KeyType::kString &&
+             MayBeVectorText(key.substr(1), schema_.dimension);
+    }
+    return false;
+  }
+
   // Nested integers are quantized embeddings, unless their lists are shorter than the selected
   // ones, as those of colors and category ids are.
   absl::Status CheckOtherColumns(const VectorReaderOptions& options) const {
     std::vector<ColumnDescription> columns = DescribeColumns();
-    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column, options).ok()) {
-      return absl::OkStatus();
-    }
     for (size_t i = 0; i < table_.fields().size(); ++i) {
-      if (!columns[i].contains_vector || columns[i].is_number_list) continue;
+      // Reads only a column whose values decide.
+      ColumnDescription candidate = columns[i];
+      candidate.contains_vector = true;
+      if (columns[i].is_number_list ||
+          std::ranges::count(schema_.other_columns, columns[i].name) == 0 ||
+          CheckEmbeddingIsUnambiguous({&candidate, 1}, schema_.embedding_column, options).ok()) {
+        continue;
+      }
+      if (!columns[i].contains_vector) {
+        if (options.is_query_log || table_.fields()[i]->type()->num_fields() > 0) continue;
+        ASSIGN_OR_RETURN(columns[i].contains_vector, MayEncodeVectors(i, options));
+        continue;
+      }
       if (options.is_query_log) {
         ASSIGN_OR_RETURN(const auto sizes, SampleListSizes(i, options, schema_.dimension));
         columns[i].contains_vector = sizes.contains(schema_.dimension);

@@ -9,6 +9,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
 #include "dataset/input_listing.h"
@@ -189,7 +190,7 @@ uint64_t GetFirstRequiredNumber(const std::string& prefix, const Part& part) {
 
 // `is_appended_job` is true for a result of GroupByJob.
 std::optional<std::string> FindGap(const std::string& prefix, std::span<const Part> parts,
-                                   bool is_appended_job, bool has_empty_partition) {
+                                   bool is_appended_job, bool may_lack_task_zero) {
   const Part* selected = nullptr;
   bool is_committed = true;
   for (const Part& part : parts) {
@@ -218,9 +219,9 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
   if (!is_series || (declared_count == 0 && is_committed)) return std::nullopt;
 
   // In a partitioned export, Spark writes no file for task 0 if that task has no rows.
-  const bool may_lack_task_zero =
-      spans_partitions && !has_empty_partition && !GetJobId(*selected).empty();
-  uint64_t missing_number = may_lack_task_zero ? 1 : GetFirstRequiredNumber(prefix, *selected);
+  const bool is_task_zero_optional = spans_partitions && !GetJobId(*selected).empty();
+  uint64_t missing_number =
+      is_task_zero_optional && may_lack_task_zero ? 1 : GetFirstRequiredNumber(prefix, *selected);
   while (numbers.contains(missing_number)) ++missing_number;
   const std::string series =
       absl::StrFormat("%s/%s*%s", directory, prefix, is_appended_job ? selected->suffix : "");
@@ -234,22 +235,25 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
   if (selected->is_hexadecimal) {
     return absl::StrFormat("part %08x of %s is missing", missing_number, series);
   }
-  return absl::StrFormat(
-      "part %d of %s is missing%s", missing_number, series,
-      IsHadoopPart(*selected) ? ", and no _SUCCESS shows that its task had no rows" : "");
+  const std::string_view evidence =
+      is_task_zero_optional && missing_number == 0 ? "_SUCCESS or --expected-rows" : "_SUCCESS";
+  return absl::StrFormat("part %d of %s is missing%s", missing_number, series,
+                         IsHadoopPart(*selected) ? absl::StrCat(", and no ", evidence,
+                                                                " shows that its task had no rows")
+                                                 : "");
 }
 
 }  // namespace
 
 std::optional<std::string> FindMissingPart(std::span<const PartFile> files,
-                                           bool has_empty_partition) {
+                                           bool may_lack_task_zero) {
   for (const auto& [prefix, series] : GroupByPrefix(files)) {
     for (const auto& [directory, parts] : GroupByExport(prefix, series)) {
-      if (auto gap = FindGap(prefix, parts, /*is_appended_job=*/false, has_empty_partition)) {
+      if (auto gap = FindGap(prefix, parts, /*is_appended_job=*/false, may_lack_task_zero)) {
         return gap;
       }
       for (const auto& [id, job_parts] : GroupByJob(parts)) {
-        if (auto gap = FindGap(prefix, job_parts, /*is_appended_job=*/true, has_empty_partition)) {
+        if (auto gap = FindGap(prefix, job_parts, /*is_appended_job=*/true, may_lack_task_zero)) {
           return gap;
         }
       }

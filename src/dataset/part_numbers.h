@@ -22,8 +22,8 @@ struct PartFile {
 
 // Describes a part that is missing from a series with a selected file. The names of a series state
 // the part count, as in a-1-of-3, or have a counter from 0 or 1 that is neither a date nor a key.
-// `has_empty_partition` is true if a partition directory has no entries, as after a failed commit.
+// `may_lack_task_zero` accepts Spark partitions without a marker and without that task.
 std::optional<std::string> FindMissingPart(std::span<const PartFile> files,
-                                           bool has_empty_partition = false);
+                                           bool may_lack_task_zero = false);
 
 }  // namespace flashvec

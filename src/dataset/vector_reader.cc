@@ -66,6 +66,10 @@ class CanonicalizingReader final : public VectorReader {
 
   const VectorSchema& schema() const override { return reader_->schema(); }
 
+  absl::Status VisitOtherColumns(ColumnVisitor visit) override {
+    return AddContext(reader_->VisitOtherColumns(visit), path_);
+  }
+
   absl::StatusOr<std::vector<RowRange>> SplitRows(uint64_t max_row_count) override {
     return AddPathToError(reader_->SplitRows(max_row_count), path_);
   }

@@ -20,6 +20,7 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "dataset/id_value.h"
@@ -121,6 +122,14 @@ class VectorReader {
   virtual ~VectorReader() = default;
 
   virtual const VectorSchema& schema() const = 0;
+
+  // Calls `visit` with the columns besides the embeddings and the ids: once, or in JSON Lines for
+  // each row.
+  using ColumnVisitor = absl::FunctionRef<void(std::span<const std::string> column_names)>;
+  virtual absl::Status VisitOtherColumns(ColumnVisitor visit) {
+    visit(schema().other_columns);
+    return absl::OkStatus();
+  }
 
   // Returns non-empty ranges of at most `max_row_count` rows that cover the file in order. Parquet
   // ranges end at row group boundaries where possible. Scans the whole of a JSON Lines file.

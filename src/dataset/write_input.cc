@@ -1,17 +1,26 @@
 #include "dataset/write_input.h"
 
 #include <algorithm>
+#include <bit>
+#include <filesystem>
+#include <map>
 #include <numeric>
 #include <utility>
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
 #include "dataset/format_reader.h"
 #include "dataset/id_reader.h"
+#include "dataset/input_listing.h"
 #include "dataset/pandas_index.h"
 #include "index/attributes/attribute_tuple.h"
+#include "index/attributes/key_conversion.h"
+#include "rpc/write_limits.h"
+#include "util/hash.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -20,11 +29,21 @@ namespace {
 
 using Names = std::vector<std::string>;
 
-VectorReaderOptions CreateReaderOptions(const WriteInputOptions& options) {
+absl::StatusOr<VectorReaderOptions> CreateReaderOptions(const WriteInputOptions& options,
+                                                        const InputFile& file,
+                                                        const Names& column_names) {
   VectorReaderOptions result{.embedding_column = options.embedding_column,
                              .id_column = options.id_column,
                              .ignores_ids = options.ids_file || options.first_row_id,
                              .ignores_vectors = options.dimension == 0};
+  if (result.embedding_column.empty()) {
+    result.embedding_column = InheritColumn(options.index_columns.embedding_column, column_names);
+  }
+  if (result.id_column.empty() && !result.ignores_ids) {
+    absl::StatusOr<std::string> id_column = InheritIdColumn(options.index_columns, column_names);
+    RETURN_IF_ERROR(AddContext(id_column.status(), file.path));
+    result.id_column = *std::move(id_column);
+  }
   for (const auto& [name, type_name] : options.attributes) {
     result.attribute_types[name] = ParseTypeName(type_name);
     if (type_name == "string") result.string_partition_columns.push_back(name);
@@ -33,30 +52,99 @@ VectorReaderOptions CreateReaderOptions(const WriteInputOptions& options) {
   return result;
 }
 
-// Returns the attributes to read from one file, in the order of `options.attributes`.
-absl::StatusOr<Names> SelectAttributes(const WriteInputOptions& options, const std::string& path,
-                                       FileFormat format, const VectorSchema& schema) {
-  const bool has_vectors = options.dimension != 0;
-  // The first row of JSON Lines need not have the fields of the others.
-  const bool reads_all =
-      options.attribute_columns || (has_vectors && format == FileFormat::kJsonLines);
+// Returns the name in each directory "name=value" of `path`.
+Names ListPartitionColumns(const std::filesystem::path& path) {
   Names names;
-  Names unknown_columns = schema.other_columns;
-  std::erase(unknown_columns, kUnnamedPandasIndex);
-  for (const auto& [name, type_name] : options.attributes) {
-    if (std::erase(unknown_columns, name) > 0 || reads_all || FindPartitionKey(path, name)) {
-      names.push_back(name);
+  for (const std::string directory : path.parent_path()) {
+    if (IsPartitionDirectory(directory)) names.push_back(directory.substr(0, directory.find('=')));
+  }
+  return names;
+}
+
+// Bit i of a mask stands for `WriteInputOptions::attributes[i]`.
+struct FileColumns {
+  // The attributes that any row has.
+  uint32_t attribute_mask = 0;
+  // Each other column or partition directory, with the attributes that occur in the same rows.
+  std::map<std::string, uint32_t> masks_by_unknown_column;
+};
+
+uint32_t GetAttributeMask(const WriteInputOptions& options, std::span<const std::string> names) {
+  uint32_t mask = 0;
+  for (size_t i = 0; i < options.attributes.size(); ++i) {
+    if (absl::c_contains(names, options.attributes[i].name)) mask |= 1U << i;
+  }
+  return mask;
+}
+
+// `column_names` are a result of ReadColumnNames for the file of `reader`, which is at `path`.
+absl::StatusOr<FileColumns> ReadFileColumns(const WriteInputOptions& options,
+                                            const std::string& path, const Names& column_names,
+                                            VectorReader& reader) {
+  // The id column may be an attribute too, which an update cannot change.
+  const uint32_t id_mask = options.dimension == 0 && !options.attribute_columns
+                               ? 0
+                               : GetAttributeMask(options, column_names) &
+                                     ~GetAttributeMask(options, reader.schema().other_columns);
+  FileColumns columns;
+  RETURN_IF_ERROR(reader.VisitOtherColumns([&](std::span<const std::string> names) {
+    const uint32_t mask = id_mask | GetAttributeMask(options, names);
+    columns.attribute_mask |= mask;
+    for (const std::string& name : names) columns.masks_by_unknown_column[name] |= mask;
+  }));
+  for (const std::string& name : ListPartitionColumns(path)) {
+    const auto is_respelled = [&](const auto& attribute) {
+      return absl::EqualsIgnoreCase(attribute.name, name);
+    };
+    if (CheckPartitionIsBelowInput(path, name, options.input_paths).ok() ||
+        std::ranges::any_of(options.attributes, is_respelled)) {
+      columns.masks_by_unknown_column[name] |= columns.attribute_mask;
     }
   }
-  const bool is_complete = has_vectors && names.size() == options.attributes.size();
-  if (reads_all || is_complete || unknown_columns.empty()) return names;
-  const auto append_name = [](std::string* text, const auto& attribute) {
-    *text += attribute.name;
-  };
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "column '%s' is none of the index's attributes [%s]; rename it, or select the columns to "
-      "write with --attribute-columns",
-      unknown_columns[0], absl::StrJoin(options.attributes, ", ", append_name)));
+  std::erase_if(columns.masks_by_unknown_column, [&](const auto& entry) {
+    const std::string& name = entry.first;
+    return name == kUnnamedPandasIndex ||
+           (options.index_columns.may_have_unused_id_column && IsDefaultIdColumn(name)) ||
+           std::ranges::count(options.attributes, name, &WriteInputOptions::Attribute::name) > 0;
+  });
+  return columns;
+}
+
+// Returns the attributes to read from the file at `path`, in the order of `options.attributes`.
+absl::StatusOr<Names> SelectAttributes(const WriteInputOptions& options, const std::string& path,
+                                       const FileColumns& columns) {
+  Names names;
+  uint32_t partition_mask = 0;
+  for (size_t i = 0; i < options.attributes.size(); ++i) {
+    const std::string& name = options.attributes[i].name;
+    if ((columns.attribute_mask >> i & 1) == 0) {
+      if (!FindPartitionKey(path, name)) {
+        if (!options.attribute_columns) continue;
+        return absl::InvalidArgumentError(absl::StrCat(path, ": no column is named '", name, "'"));
+      }
+      if (!options.attribute_columns) {
+        RETURN_IF_ERROR(CheckPartitionIsBelowInput(path, name, options.input_paths));
+      }
+      partition_mask |= 1U << i;
+    }
+    names.push_back(name);
+  }
+  if (options.attribute_columns) return names;
+  for (const auto& [column, mask] : columns.masks_by_unknown_column) {
+    // A column that occurs beside every attribute is no other spelling of one.
+    if (options.dimension != 0 &&
+        std::cmp_equal(std::popcount(mask | partition_mask), options.attributes.size())) {
+      continue;
+    }
+    const auto append_name = [](std::string* text, const auto& attribute) {
+      *text += attribute.name;
+    };
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s: column '%s' is none of the index's attributes [%s]; rename it, or select the columns "
+        "to write with --attribute-columns",
+        path, column, absl::StrJoin(options.attributes, ", ", append_name)));
+  }
+  return names;
 }
 
 absl::Status KeepAttributes(const Names& names, WriteInputOptions& options) {
@@ -68,6 +156,21 @@ absl::Status KeepAttributes(const Names& names, WriteInputOptions& options) {
   std::erase_if(options.attributes,
                 [&](const auto& attribute) { return !absl::c_contains(names, attribute.name); });
   return absl::OkStatus();
+}
+
+uint64_t HashRows(const VectorBatch& rows) {
+  const size_t value_count = rows.vectors.row_count() * rows.vectors.dimension();
+  uint64_t hash =
+      HashBytes({reinterpret_cast<const char*>(rows.vectors.data()), value_count * sizeof(float)});
+  for (size_t row = 0; row < rows.ids.size(); ++row) {
+    hash = HashBytes(rows.attribute_tuples[row], CombineHashes(hash, rows.ids[row]));
+  }
+  return hash;
+}
+
+bool HasOtherSize(const InputFile& file, uint64_t expected_size) {
+  const absl::StatusOr<ByteSource> source = ByteSource::Open(file);
+  return source.ok() && source->size() != expected_size;
 }
 
 }  // namespace
@@ -107,19 +210,24 @@ absl::StatusOr<WriteInput> WriteInput::Open(WriteInputOptions options) {
 }
 
 absl::Status WriteInput::AddFile(const InputFile& input) {
-  File file{input, CreateReaderOptions(options_), row_count_};
+  File file{.input = input, .first_row = row_count_};
+  ASSIGN_OR_RETURN(const Names column_names, ReadColumnNames(input));
+  ASSIGN_OR_RETURN(file.reader_options, CreateReaderOptions(options_, input, column_names));
+  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(input));
+  file.reader_options.expected_file_bytes = source.size();
   ASSIGN_OR_RETURN(auto reader, VectorReader::Open(input, file.reader_options));
   const VectorSchema schema = reader->schema();
-  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(input));
-  ASSIGN_OR_RETURN(const FileFormat format, DetectFileFormat(input.path, source));
-  absl::StatusOr<Names> names = SelectAttributes(options_, input.path, format, schema);
-  RETURN_IF_ERROR(AddContext(names.status(), input.path));
-  file.reader_options.attribute_columns = *std::move(names);
-  file.reader_options.expected_file_bytes = source.size();
-  ASSIGN_OR_RETURN(reader, VectorReader::Open(input, file.reader_options));
   constexpr uint64_t kRangeRowCount = 4096;
   ASSIGN_OR_RETURN(file.ranges, reader->SplitRows(kRangeRowCount));
   if (file.ranges.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const FileColumns columns,
+                   ReadFileColumns(options_, input.path, column_names, *reader));
+  ASSIGN_OR_RETURN(file.reader_options.attribute_columns,
+                   SelectAttributes(options_, input.path, columns));
+  // The ranges state which of those attributes the file stores.
+  ASSIGN_OR_RETURN(reader, VectorReader::Open(input, file.reader_options));
+  ASSIGN_OR_RETURN(file.ranges, reader->SplitRows(kRangeRowCount));
+  if (file.ranges.empty()) return absl::UnavailableError(input.path + " has changed");
   if (schema.dimension != options_.dimension) {
     return absl::InvalidArgumentError(
         absl::StrFormat("%s has dimension %d, but the index has dimension %d", input.path,
@@ -137,14 +245,25 @@ absl::Status WriteInput::AddFile(const InputFile& input) {
 
 absl::StatusOr<VectorBatch> WriteInput::ReadRows(size_t max_row_count) {
   VectorBatch rows{Matrix(0, options_.dimension)};
-  rows.vectors.ReserveRows(std::min<uint64_t>(max_row_count, row_count_));
+  rows.vectors.ReserveRows(std::min<uint64_t>({max_row_count, row_count_, kMaxWriteRowCount}));
+  // The names of the index, the model tag, the request and the attributes.
+  constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
+  size_t request_bytes = kMaxHeaderBytes;
   while (rows.ids.size() < max_row_count) {
     if (range_offset_ == range_rows_.ids.size()) {
       if (file_index_ == files_.size()) break;
       RETURN_IF_ERROR(LoadNextRange());
     }
-    const size_t count =
+    const size_t max_count =
         std::min(max_row_count - rows.ids.size(), range_rows_.ids.size() - range_offset_);
+    size_t count = 0;
+    for (; count < max_count; ++count) {
+      const size_t row_bytes =
+          CountRequestBytes(range_rows_.attribute_tuples[range_offset_ + count]);
+      if (request_bytes + row_bytes > kMaxWriteRequestBytes) break;
+      request_bytes += row_bytes;
+    }
+    if (count == 0) break;
     const auto ids = std::span(range_rows_.ids).subspan(range_offset_, count);
     rows.ids.insert(rows.ids.end(), ids.begin(), ids.end());
     rows.id_range.AddIds(ids, /*are_signed=*/range_rows_.id_range.min_id < 0);
@@ -156,12 +275,19 @@ absl::StatusOr<VectorBatch> WriteInput::ReadRows(size_t max_row_count) {
   return rows;
 }
 
-size_t WriteInput::CountMaxValuesPerRow() const {
-  size_t count = 0;
-  for (const auto& [name, type_name] : options_.attributes) {
-    count += IsListType(ParseTypeName(type_name)) ? kMaxAttributeListSize : 1;
+size_t WriteInput::CountRequestBytes(std::string_view tuple) const {
+  size_t byte_count = sizeof(uint64_t) + options_.dimension * sizeof(float);
+  while (!tuple.empty()) {
+    const std::string_view key = ConsumeKey(tuple);
+    // `is_null`, and the size of a list or the placeholder of a null.
+    byte_count += sizeof(bool) + (IsListKey(key) ? sizeof(uint32_t) : 0) +
+                  (key.empty() ? sizeof(int64_t) : 0);
+    VisitScalarKeys(key, [&](std::string_view scalar) {
+      const bool is_string = GetKeyType(scalar) == KeyType::kString;
+      byte_count += scalar.size() - 1 + (is_string ? sizeof(uint32_t) : 0);
+    });
   }
-  return count;
+  return byte_count;
 }
 
 void WriteInput::SeekToStart() {
@@ -175,7 +301,7 @@ std::string WriteInput::DescribeRow(uint64_t row) const {
   return absl::StrFormat("%s: row %d", file->input.path, row - file->first_row);
 }
 
-absl::Status WriteInput::LoadNextRange() {
+absl::StatusOr<VectorBatch> WriteInput::ReadNextRange() {
   const File& file = files_[file_index_];
   if (reader_ == nullptr) {
     ASSIGN_OR_RETURN(reader_, VectorReader::Open(file.input, file.reader_options));
@@ -202,8 +328,24 @@ absl::Status WriteInput::LoadNextRange() {
     if (!status.ok()) return AddContext(status, DescribeRow(first_row + row));
     rows.attribute_tuples[row] = *std::move(tuple);
   }
+  return rows;
+}
 
-  range_rows_ = std::move(rows);
+absl::Status WriteInput::LoadNextRange() {
+  File& file = files_[file_index_];
+  absl::StatusOr<VectorBatch> rows = ReadNextRange();
+  if (range_index_ == file.range_hashes.size()) {
+    RETURN_IF_ERROR(rows.status());
+    file.range_hashes.push_back(HashRows(*rows));
+  } else if (absl::IsUnavailable(rows.status()) &&
+             !HasOtherSize(file.input, *file.reader_options.expected_file_bytes)) {
+    return rows.status();
+  } else if (!rows.ok() || HashRows(*rows) != file.range_hashes[range_index_]) {
+    return absl::AbortedError(
+        absl::StrCat(file.input.path, options_.ids_file ? " or " + options_.ids_file->path : "",
+                     " has changed since the command checked it"));
+  }
+  range_rows_ = *std::move(rows);
   range_offset_ = 0;
   if (++range_index_ == file.ranges.size()) {
     ++file_index_;
@@ -224,9 +366,9 @@ absl::StatusOr<std::string> WriteInput::ExpandTuple(const File& file,
       columns = columns.subspan(1);
     }
     if (!HasType(key, ParseTypeName(type_name))) {
-      return absl::InvalidArgumentError(
-          absl::StrFormat("attribute '%s' has type %s, but in the index it has type %s", name,
-                          GetKeyTypeName(key), type_name));
+      // The reader has converted every value that it can.
+      return AddContext(ConvertKey(key, ParseTypeName(type_name)).status(),
+                        absl::StrCat("attribute '", name, "'"));
     }
     RETURN_IF_ERROR(AppendKey(key, result));
   }

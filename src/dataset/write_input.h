@@ -11,6 +11,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "dataset/index_columns.h"
 #include "dataset/vector_reader.h"
 
 namespace flashvec {
@@ -23,19 +24,23 @@ struct WriteInputOptions {
   };
 
   std::vector<InputFile> files;
+  // The files, directories and globs that selected `files`.
+  std::vector<std::string> input_paths;
   // The ids come from the first of these that is set, or else from the id column.
   std::optional<InputFile> ids_file;
   std::optional<uint64_t> first_row_id;
+  // If empty, those of `index_columns` apply.
   std::string id_column;
   std::string embedding_column;
+  IndexColumns index_columns;
 
   Metric metric = kL2;
   // 0 reads no vectors, as for an update.
   size_t dimension = 0;
   // Those of the index.
   std::vector<Attribute> attributes;
-  // The attributes to read. By default they are those that a file has. The file is then refused
-  // if a column could be a misspelled attribute.
+  // The attributes to read. By default they are those that a file has, or a directory below
+  // `input_paths`. The file is then refused if a column could be a misspelled attribute.
   std::optional<std::vector<std::string>> attribute_columns;
 };
 
@@ -48,11 +53,10 @@ class WriteInput {
   uint64_t row_count() const { return row_count_; }
   // The columns of each attribute tuple. With vectors, one that a file lacks is null.
   const std::vector<std::string>& attribute_names() const { return attribute_names_; }
-  // Counts each element of a list.
-  size_t CountMaxValuesPerRow() const;
 
-  // Returns the next `max_row_count` rows, or all that are left. Vectors are valid for the metric,
-  // and have the values of the file.
+  // Returns the next `max_row_count` rows, or fewer if the input ends or the next row would exceed
+  // the bytes of one v1.WriteRequest. Vectors are valid for the metric, and have the values of the
+  // file. Returns ABORTED instead of rows that differ from those before SeekToStart.
   absl::StatusOr<VectorBatch> ReadRows(size_t max_row_count);
   void SeekToStart();
 
@@ -65,12 +69,17 @@ class WriteInput {
     VectorReaderOptions reader_options;
     uint64_t first_row = 0;
     std::vector<RowRange> ranges;
+    // Of the rows of each range that has been read.
+    std::vector<uint64_t> range_hashes;
   };
 
   explicit WriteInput(WriteInputOptions options) : options_(std::move(options)) {}
 
   absl::Status AddFile(const InputFile& input);
+  absl::StatusOr<VectorBatch> ReadNextRange();
   absl::Status LoadNextRange();
+  // The most bytes that a row with the attributes `tuple` adds to a v1.WriteRequest.
+  size_t CountRequestBytes(std::string_view tuple) const;
   // Returns `tuple`, which has the attribute columns of `file`, with those of `attribute_names_`.
   absl::StatusOr<std::string> ExpandTuple(const File& file, std::string_view tuple) const;
 

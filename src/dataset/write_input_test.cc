@@ -2,9 +2,11 @@
 
 #include <numeric>
 
+#include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
 
 #include "dataset/testing/reader_fixture.h"
+#include "rpc/write_limits.h"
 
 namespace flashvec {
 namespace {
@@ -35,6 +37,47 @@ TEST_F(WriteInputTest, ReadsAcrossRangesAndFilesAndStartsAgain) {
   input.SeekToStart();
   EXPECT_THAT(input.ReadRows(1)->ids, ElementsAre(100));
   EXPECT_THAT(input.DescribeRow(kFileRowCount + 3), HasSubstr("1.fbin: row 3"));
+}
+
+TEST_F(WriteInputTest, UpsertRefusesAFieldOfAnyRowThatMayBeAMisspelledAttribute) {
+  const auto open_rows = [&](std::string_view second_row_fields) {
+    const std::string text = absl::StrCat(R"({"id": 1, "v": [1], "price": 2, "title": "a"})", "\n",
+                                          R"({"id": 2, "v": [1])", second_row_fields, "}");
+    return WriteInput::Open({.files = {WriteFile("a.jsonl", text)},
+                             .dimension = 1,
+                             .attributes = {{"price", "integer"}}});
+  };
+  EXPECT_OK(open_rows(""));
+  EXPECT_OK(open_rows(R"(, "title": "b")"));
+  EXPECT_THAT(open_rows(R"(, "Price": 3)"), IsInvalid("column 'Price'"));
+  EXPECT_THAT(open_rows(R"(, "fields": {"price": 3})"), IsInvalid("column 'fields'"));
+}
+
+TEST_F(WriteInputTest, RefusesRowsThatHaveChangedSinceTheFirstRead) {
+  for (const char* text : {R"({"id": 2, "v": [1]})", R"({"id": 1, "v": [2]})", "{}"}) {
+    WriteInput input = WriteInput::Open({.files = {WriteFile("a.jsonl", R"({"id": 1, "v": [1]})")},
+                                         .dimension = 1})
+                           .value();
+    EXPECT_OK(input.ReadRows(1));
+    input.SeekToStart();
+    WriteFile("a.jsonl", text);
+    EXPECT_TRUE(absl::IsAborted(input.ReadRows(1).status())) << text;
+  }
+}
+
+TEST_F(WriteInputTest, EndsACallAtTheByteLimit) {
+  constexpr size_t kRowCount = 4200;
+  const auto path = directory_.path() / "a.fbin";
+  ASSERT_TRUE(WriteVectors(path, Matrix(kRowCount, 4096)).ok());
+  WriteInput input =
+      WriteInput::Open(
+          {.files = {MakeLocalFile(path.string())}, .first_row_id = 0, .dimension = 4096})
+          .value();
+  const size_t row_count = input.ReadRows(kRowCount)->ids.size();
+  constexpr size_t kRowBytes = sizeof(uint64_t) + 4096 * sizeof(float);
+  EXPECT_LT(row_count * kRowBytes, kMaxWriteRequestBytes);
+  EXPECT_GT((row_count + 2) * kRowBytes, kMaxWriteRequestBytes);
+  EXPECT_EQ(input.ReadRows(kRowCount)->ids.size(), kRowCount - row_count);
 }
 
 TEST_F(WriteInputTest, UpdateRefusesFilesWithDifferentAttributes) {

@@ -202,7 +202,7 @@ class NativeClient:
         with tempfile.TemporaryDirectory() as directory:
             output_path = Path(directory, "rows.jsonl")
             ids_path = Path(directory, "ids.txt")
-            ids_path.write_text("\n".join(map(str, kind.excluded_ids)))
+            ids_path.write_text("\n".join(["id", *map(str, kind.excluded_ids)]))
             process = self._target.run_command(
                 "search", self._target.index, "--queries", workload.queries_path,
                 "-k", kind.k, "--filter", json.dumps(kind.filter), "--output", output_path,

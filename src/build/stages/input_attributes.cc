@@ -53,12 +53,6 @@ absl::StatusOr<bool> ContradictsDirectory(const pb::Snapshot& snapshot,
   return has_other_value && !has_same_value;
 }
 
-// `uri` must have a partition directory of `column`. Returns the URI of the innermost one.
-std::string GetPartitionDirectory(const std::string& uri, std::string_view column) {
-  const size_t start = uri.substr(0, uri.rfind('/')).rfind(absl::StrCat("/", column, "="));
-  return uri.substr(0, uri.find('/', start + 1));
-}
-
 }  // namespace
 
 absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,
@@ -78,7 +72,8 @@ absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_b
       const std::optional<std::string> key = FindPartitionKey(file.file().uri(), column, options);
       if (!key || key->empty()) continue;
       const bool is_stored = (file.ranges(0).stored_attribute_mask() & bit) != 0;
-      DirectoryFiles& files = files_by_directory[GetPartitionDirectory(file.file().uri(), column)];
+      DirectoryFiles& files =
+          files_by_directory[std::string(FindPartitionDirectory(file.file().uri(), column))];
       files.key = *key;
       (is_stored ? files.with_attribute : files.without_attribute).push_back(&file);
     }

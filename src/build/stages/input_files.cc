@@ -89,6 +89,7 @@ absl::StatusOr<std::vector<std::string>> ListInputFiles(const pb::BuildSpec& spe
       .exclude_globs = {options.exclude_globs().begin(), options.exclude_globs().end()},
       .allows_incomplete_export = options.allow_incomplete_export(),
       .allows_table_files = options.allow_table_files(),
+      .has_expected_row_count = options.has_expected_row_count(),
       .sorts_numerically = options.file_order() == v1::FILE_ORDER_NUMERIC,
       .ids_path = std::string(absl::StripPrefix(spec.ids_file(), "s3://"))};
   ASSIGN_OR_RETURN(const std::vector<InputFile> files, SelectInputFiles(patterns, selection));

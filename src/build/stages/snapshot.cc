@@ -6,6 +6,7 @@
 #include <numeric>
 #include <regex>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -24,6 +25,7 @@
 #include "dataset/file_order.h"
 #include "dataset/format_reader.h"
 #include "dataset/id_reader.h"
+#include "dataset/index_columns.h"
 #include "dataset/pandas_index.h"
 #include "dataset/vector_reader.h"
 #include "index/attributes/attribute_dictionary.h"
@@ -101,18 +103,36 @@ absl::Status ClearAbsentInheritedColumns(const pb::BuildSpec& spec,
   std::vector<std::string> columns;
   for (size_t index = 0; index < uris.size() && columns.empty(); ++index) {
     ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris[index]));
-    const auto reader = VectorReader::Open(file, {.ignores_ids = true, .ignores_vectors = true});
-    // The file is a matrix, or InspectFile reports the error.
-    if (absl::IsInvalidArgument(reader.status())) break;
-    RETURN_IF_ERROR(reader.status());
-    columns = (*reader)->schema().other_columns;
+    ASSIGN_OR_RETURN(columns, ReadColumnNames(file));
   }
-  if (spec.inherits_embedding_column() &&
-      std::ranges::count(columns, spec.embedding_column()) == 0) {
-    snapshot.clear_embedding_column();
+  if (spec.inherits_embedding_column()) {
+    snapshot.set_embedding_column(InheritColumn(spec.embedding_column(), columns));
   }
-  if (spec.inherits_id_column() && std::ranges::count(columns, spec.id_column()) == 0) {
-    snapshot.clear_id_column();
+  if (spec.inherits_id_column()) snapshot.set_id_column(InheritColumn(spec.id_column(), columns));
+  return absl::OkStatus();
+}
+
+// The columns that ClearAbsentInheritedColumns has cleared must be absent from every file.
+absl::Status CheckInheritedColumns(const pb::BuildSpec& spec, const pb::Snapshot& snapshot,
+                                   const InspectedFile& file) {
+  for (const auto& [option, name, used_name] :
+       {std::tuple("--id-column", spec.id_column(), snapshot.id_column()),
+        std::tuple("--embedding-column", spec.embedding_column(), snapshot.embedding_column())}) {
+    if (name == used_name || InheritColumn(name, file.schema.other_columns).empty()) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat(file.file.file().uri(), " has the served version's column '", name,
+                     "', but the first file lacks it; pass ", option));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckInheritedAttributes(const pb::BuildSpec& spec, const InspectedFile& file) {
+  if (!spec.inherits_attribute_columns()) return absl::OkStatus();
+  const std::vector<std::string> inputs(spec.inputs().begin(), spec.inputs().end());
+  for (int index = 0; const std::string& name : spec.input_options().attribute_columns()) {
+    const bool is_stored = (file.file.ranges(0).stored_attribute_mask() >> index++ & 1) != 0;
+    if (is_stored || std::ranges::count(file.schema.other_columns, name) > 0) continue;
+    RETURN_IF_ERROR(CheckPartitionIsBelowInput(file.file.file().uri(), name, inputs));
   }
   return absl::OkStatus();
 }
@@ -152,7 +172,10 @@ absl::Status ChooseAttributeTypes(const v1::InputOptions& options,
 void ChoosePartitionTypes(const std::vector<std::string>& uris,
                           std::map<std::string, std::string_view> served_types,
                           pb::Snapshot& snapshot, std::vector<std::string>& warnings) {
-  for (const std::string& column : snapshot.attribute_columns()) {
+  for (int index = 0; const std::string& column : snapshot.attribute_columns()) {
+    // The readers convert directories to these types.
+    const auto type = static_cast<KeyType>(snapshot.attribute_types()[index++]);
+    if (IsNumericType(type) && type != KeyType::kInteger) continue;
     const VectorReaderOptions integer_options{.integer_partition_columns = {column}};
     std::set<std::string_view> type_names;
     std::set<std::string> keys;
@@ -227,6 +250,8 @@ absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
   if (!schema.has_ids && !snapshot.ignores_id_column()) {
     RETURN_IF_ERROR(CheckNoOtherColumns(uri, schema, snapshot.vector_count()));
   }
+  snapshot.set_has_unused_id_column(snapshot.has_unused_id_column() ||
+                                    std::ranges::any_of(schema.other_columns, IsDefaultIdColumn));
   inspected.file.set_first_row(snapshot.vector_count());
   snapshot.set_vector_count(snapshot.vector_count() + inspected.row_count);
   *snapshot.add_files() = std::move(inspected.file);
@@ -378,10 +403,17 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
     } else {
       if (schema.embedding_column.empty()) schema = file.schema;
       if (!preferred_embedding_column) RETURN_IF_ERROR(CheckSameKindOfEmbedding(file, schema));
+      RETURN_IF_ERROR(CheckInheritedColumns(spec, snapshot, file));
+      RETURN_IF_ERROR(CheckInheritedAttributes(spec, file));
       RETURN_IF_ERROR(add_advice(AppendFile(std::move(file), snapshot)));
     }
   }
   RETURN_IF_ERROR(CheckRowCount(spec, snapshot));
+  if (snapshot.id_column() != spec.id_column()) {
+    warnings.push_back(absl::StrCat("the input lacks the served version's id column '",
+                                    spec.id_column(), "', so the ids are ",
+                                    snapshot.has_ids() ? "the column 'id'" : "row indices"));
+  }
   if (!snapshot.has_ids()) RETURN_IF_ERROR(CheckRowPositions(snapshot, options.file_order()));
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
   RETURN_IF_ERROR(

@@ -28,9 +28,7 @@ constexpr auto kPublishTimeout = std::chrono::hours(24);
 
 struct DenylistArguments {
   std::string index;
-  std::vector<std::string> ids;
-  std::string ids_file;
-  std::string id_column;
+  IdArguments ids;
   bool replace_lost_denylist = false;
   std::string request_id;
 };
@@ -102,11 +100,11 @@ class DenylistStub {
 template <bool kIsDeny>
 absl::StatusOr<CommandResult> RunDenylistUpdate(const GlobalOptions& global,
                                                 const DenylistArguments& arguments) {
-  if (arguments.ids.empty() && arguments.ids_file.empty()) {
+  if (arguments.ids.texts.empty() && arguments.ids.path.empty()) {
     return absl::InvalidArgumentError("expected ids or --ids FILE");
   }
-  ASSIGN_OR_RETURN(const auto ids,
-                   ReadIdArguments(arguments.ids, arguments.ids_file, arguments.id_column));
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  ASSIGN_OR_RETURN(const auto ids, ReadIdArguments(arguments.ids, cluster, {arguments.index}));
   v1::UpdateDenylistRequest request;
   request.set_index(arguments.index);
   request.set_request_id(arguments.request_id);
@@ -242,9 +240,7 @@ void AddDenylistCommands(CommandLine& command_line) {
         command_line.AddCommand("allow", "Undo deny", RunDenylistUpdate<false>)}) {
     AddRequestIdOption(command, arguments.request_id);
     command.add_option("INDEX", arguments.index)->required();
-    command.add_option("ID", arguments.ids)->default_str("");
-    command.add_option("--ids", arguments.ids_file, "A text, CSV, Parquet, .u64bin or .npy file");
-    command.add_option("--id-column", arguments.id_column, "Default: id, or the only column");
+    AddIdOptions(command, arguments.ids);
     if (command.get_name() != "deny") continue;
     command.add_flag("--replace-lost-denylist", arguments.replace_lost_denylist,
                      "If every copy of the denylist is lost, deny only these ids");

@@ -27,7 +27,7 @@ struct BenchArguments {
   bool saturate = false;
   std::filesystem::path trace_file;
 
-  std::string exclude_ids_file;
+  IdArguments exclude_ids;
   size_t concurrency = 0;
   double trace_speed = 1;
 };
@@ -89,7 +89,9 @@ absl::StatusOr<CommandResult> RunBench(const GlobalOptions& global,
   BenchOptions options = arguments.options;
   options.workload.min_k = arguments.k_range.min;
   options.workload.max_k = arguments.k_range.max;
-  ASSIGN_OR_RETURN(options.exclude_ids, ReadIdArguments({}, arguments.exclude_ids_file, ""));
+  ASSIGN_OR_RETURN(options.exclude_ids, ReadIdArguments(arguments.exclude_ids, cluster,
+                                                        {.index = options.query.index,
+                                                         .model_tag = options.query.model_tag}));
   ASSIGN_OR_RETURN(const Matrix vectors, ReadQueries(options.query));
   ASSIGN_OR_RETURN(const MatrixView queries,
                    ConcatenateRequestVectors(vectors, options.query.shape));
@@ -174,8 +176,8 @@ void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {
                     "The deadline of each query (default: --slo-tail-ms; 5000 in a closed loop)");
   command.add_option("--zipf", workload.zipf_exponent, "Skew of query popularity; 0 is uniform")
       ->check(MakeRangeValidator(0, 10));
-  command.add_option("--exclude-ids", arguments.exclude_ids_file,
-                     "Ids that every request excludes, as text, CSV, Parquet, .u64bin or .npy");
+  AddIdFileOptions(command, "--exclude-ids", "Ids that every request excludes",
+                   arguments.exclude_ids);
   command.add_option("--seed", workload.seed);
   command.add_flag("--control", arguments.options.is_control,
                    "Nodes send replies of the same size without searching, which measures the "

@@ -81,7 +81,7 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
   RETURN_IF_ERROR(session.CountThreads());
   if (const BenchOptions& bench = session.options_; !bench.upserts.input.inputs.empty()) {
     ASSIGN_OR_RETURN(session.write_load_,
-                     CreateWriteLoad(cluster, bench.upserts, bench.query, version.summary(),
+                     CreateWriteLoad(cluster, bench.upserts, bench.query,
                                      queries.row(0).first(version.summary().dimension())));
   }
   RETURN_IF_ERROR(session.LoadGroundTruth());

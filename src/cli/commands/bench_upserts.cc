@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "bench/row_writer.h"
 #include "rpc/write_limits.h"
 #include "util/status_macros.h"
 
@@ -13,7 +12,7 @@ namespace {
 constexpr double kDefaultCallsPerSecond = 100;
 
 absl::StatusOr<WriteInput> OpenUpserts(const Config& config, const UpsertArguments& arguments,
-                                       const v1::VersionSummary& version) {
+                                       const pb::VersionManifest& version) {
   ASSIGN_OR_RETURN(WriteInputOptions options, ResolveWriteInput(config, arguments.input, version));
   options.first_row_id = arguments.first_id;
   if (arguments.operation == WriteOperation::kUpdate) {
@@ -84,22 +83,21 @@ void AddUpsertOptions(CLI::App& command, UpsertArguments& arguments) {
 absl::StatusOr<WriteLoad> CreateWriteLoad(const ClusterConnection& cluster,
                                           const UpsertArguments& arguments,
                                           const QueryArguments& query,
-                                          const v1::VersionSummary& version,
                                           std::span<const float> probe_vector) {
-  ASSIGN_OR_RETURN(WriteInput input, OpenUpserts(cluster.config(), arguments, version));
+  ASSIGN_OR_RETURN(const pb::VersionManifest schema,
+                   cluster.ReadSchema({.index = query.index, .model_tag = query.model_tag}));
+  ASSIGN_OR_RETURN(WriteInput input, OpenUpserts(cluster.config(), arguments, schema));
   const size_t rows_per_call =
       arguments.rows_per_call != 0
           ? arguments.rows_per_call
           : static_cast<size_t>(arguments.rows_per_second / kDefaultCallsPerSecond);
-  WriteLoad load{
-      .index = query.index,
-      .model_tag = query.model_tag,
-      .operation = arguments.operation,
-      .rows_per_second = arguments.rows_per_second,
-      .rows_per_call = std::clamp<size_t>(
-          rows_per_call, 1, GetMaxRowsPerWrite(version.dimension(), input.CountMaxValuesPerRow())),
-      .input = std::move(input),
-      .probe_vector = {probe_vector.begin(), probe_vector.end()}};
+  WriteLoad load{.index = query.index,
+                 .model_tag = query.model_tag,
+                 .operation = arguments.operation,
+                 .rows_per_second = arguments.rows_per_second,
+                 .rows_per_call = std::clamp<size_t>(rows_per_call, 1, kMaxWriteRowCount),
+                 .input = std::move(input),
+                 .probe_vector = {probe_vector.begin(), probe_vector.end()}};
   ASSIGN_OR_RETURN(load.client, CreateWriteClient(cluster));
   ASSIGN_OR_RETURN(const auto addresses, cluster.ListNodeAddresses(FrontEnd::kGrpc));
   for (const std::string& address : addresses) {

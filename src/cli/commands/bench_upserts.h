@@ -28,7 +28,6 @@ void AddUpsertOptions(CLI::App& command, UpsertArguments& arguments);
 absl::StatusOr<WriteLoad> CreateWriteLoad(const ClusterConnection& cluster,
                                           const UpsertArguments& arguments,
                                           const QueryArguments& query,
-                                          const v1::VersionSummary& version,
                                           std::span<const float> probe_vector);
 
 }  // namespace flashvec

@@ -1,8 +1,9 @@
-// get: reads rows by id.
+// get and get-revision: read rows by id, and the position of the writes.
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
 #include "bench/search_transport.h"
@@ -10,6 +11,7 @@
 #include "cli/command.h"
 #include "cli/commands/id_arguments.h"
 #include "cli/output/attribute_output.h"
+#include "dataset/file_format.h"
 #include "rpc/write_limits.h"
 #include "util/status_macros.h"
 
@@ -18,9 +20,7 @@ namespace {
 
 struct GetArguments {
   VersionSelector selector;
-  std::vector<std::string> ids;
-  std::string ids_file;
-  std::string id_column;
+  IdArguments ids;
   std::filesystem::path output;
   uint64_t min_revision = 0;
   double timeout_ms = 30'000;
@@ -46,16 +46,20 @@ void ConvertRows(std::span<const uint64_t> ids, const GetResult& result,
 }
 
 absl::StatusOr<CommandResult> RunGet(const GlobalOptions& global, const GetArguments& arguments) {
-  if (arguments.ids.empty() && arguments.ids_file.empty()) {
+  if (arguments.ids.texts.empty() && arguments.ids.path.empty()) {
     return absl::InvalidArgumentError("expected ids or --ids FILE");
   }
   if (std::error_code missing;
-      std::filesystem::equivalent(arguments.output, arguments.ids_file, missing)) {
-    return absl::InvalidArgumentError("--output would overwrite --ids: " + arguments.ids_file);
+      std::filesystem::equivalent(arguments.output, arguments.ids.path, missing)) {
+    return absl::InvalidArgumentError("--output would overwrite --ids: " + arguments.ids.path);
   }
-  ASSIGN_OR_RETURN(const auto ids,
-                   ReadIdArguments(arguments.ids, arguments.ids_file, arguments.id_column));
+  if (const auto format = GetFileFormat(arguments.output.string());
+      format.ok() && *format != FileFormat::kJsonLines) {
+    return absl::InvalidArgumentError("get writes JSON Lines, so --output should end in .jsonl: " +
+                                      arguments.output.string());
+  }
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  ASSIGN_OR_RETURN(const auto ids, ReadIdArguments(arguments.ids, cluster, arguments.selector));
   ASSIGN_OR_RETURN(const auto addresses, cluster.ListNodeAddresses(FrontEnd::kNative));
   ASSIGN_OR_RETURN(const auto client,
                    CreateClient(addresses, cluster.security(), /*thread_count=*/1));
@@ -99,15 +103,35 @@ absl::StatusOr<CommandResult> RunGet(const GlobalOptions& global, const GetArgum
   return output;
 }
 
+absl::StatusOr<CommandResult> RunGetRevision(const GlobalOptions& global,
+                                             const VersionSelector& selector) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  uint64_t revision = 0;
+  // The first build of an index needs a revision too.
+  const absl::StatusOr<v1::IndexInfo> index = cluster.GetIndex(selector.index);
+  if (!absl::IsNotFound(index.status())) RETURN_IF_ERROR(index.status());
+  if (index.ok() && index->has_writes()) {
+    ASSIGN_OR_RETURN(const auto addresses, cluster.ListNodeAddresses(FrontEnd::kNative));
+    ASSIGN_OR_RETURN(const auto client,
+                     CreateClient(addresses, cluster.security(), /*thread_count=*/1));
+    const WriteResult result = client->GetRevision(selector.index);
+    RETURN_IF_ERROR(absl::Status(static_cast<absl::StatusCode>(result.code), result.error_message));
+    revision = result.revision;
+  }
+  return CommandResult{.json = {{"revision", revision}}, .text = absl::StrCat(revision, "\n")};
+}
+
 }  // namespace
 
 void AddGetCommand(CommandLine& command_line) {
+  auto [get_revision, selector] = command_line.AddCommand(
+      "get-revision", "Print the --as-of-revision for an export that begins now", RunGetRevision);
+  get_revision.add_option("INDEX", selector.index)->required();
+
   auto [command, arguments] =
       command_line.AddCommand("get", "Print the vector and the attributes of each id", RunGet);
   command.add_option("INDEX", arguments.selector.index)->required();
-  command.add_option("ID", arguments.ids)->default_str("");
-  command.add_option("--ids", arguments.ids_file, "A text, CSV, Parquet, .u64bin or .npy file");
-  command.add_option("--id-column", arguments.id_column, "Default: id, or the only column");
+  AddIdOptions(command, arguments.ids);
   command.add_option("--output", arguments.output, "Write the JSON Lines to this file instead");
   command.add_option("--model-tag", arguments.selector.model_tag,
                      "The embedding model of the vectors");

@@ -26,8 +26,7 @@ struct SearchArguments {
   uint32_t k = 0;
   double timeout_ms = 5000;
   size_t concurrency = 8;
-  std::string exclude_ids_file;
-  std::string id_column;
+  IdArguments exclude_ids;
   std::vector<std::string> exclude_globs;
   std::string file_order;
   bool allows_incomplete_export = false;
@@ -89,7 +88,7 @@ absl::Status CheckOutputIsNotInput(const SearchArguments& arguments,
         absl::StrFormat("--output would overwrite %s: %s", option, arguments.output));
   };
   for (const InputFile& file : query_files) RETURN_IF_ERROR(check_file(file.path, "--queries"));
-  return check_file(arguments.exclude_ids_file, "--exclude-ids");
+  return check_file(arguments.exclude_ids.path, "--exclude-ids");
 }
 
 absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
@@ -100,7 +99,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   ASSIGN_OR_RETURN(const std::vector<InputFile> query_files, ListQueryFiles(arguments));
   RETURN_IF_ERROR(CheckOutputIsNotInput(arguments, query_files));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  ASSIGN_OR_RETURN(const auto query_ids, ReadIdArguments(arguments.query_ids, "", ""));
+  ASSIGN_OR_RETURN(const auto query_ids, ParseIds(arguments.query_ids));
   VectorBatch batch;
   if (query_ids.empty()) {
     ASSIGN_OR_RETURN(batch, ReadVectorFiles(query_files, options, arguments.query.max_query_count));
@@ -108,8 +107,10 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   ASSIGN_OR_RETURN(const MatrixView queries,
                    ConcatenateRequestVectors(batch.vectors, arguments.query.shape));
   const size_t query_count = query_ids.size() + queries.row_count();
-  ASSIGN_OR_RETURN(const auto exclude_ids,
-                   ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
+  ASSIGN_OR_RETURN(
+      const auto exclude_ids,
+      ReadIdArguments(arguments.exclude_ids, cluster,
+                      {.index = arguments.query.index, .model_tag = arguments.query.model_tag}));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
   ASSIGN_OR_RETURN(const auto writer,
                    ResultWriter::Create(arguments.output,
@@ -185,10 +186,8 @@ void AddSearchCommand(CommandLine& command_line) {
       "Return an answer below the recall target with is_below_target, instead of an error");
   command.add_option("--timeout-ms", arguments.timeout_ms, "The deadline of each query")
       ->check(MakeRangeValidator(0.001, 3.6e6));
-  command.add_option("--exclude-ids", arguments.exclude_ids_file,
-                     "Ids that no answer may contain, as text, CSV, Parquet, .u64bin or .npy");
-  command.add_option("--id-column", arguments.id_column,
-                     "The column of --exclude-ids (default: id, or the only one)");
+  AddIdFileOptions(command, "--exclude-ids", "Ids that no answer may contain",
+                   arguments.exclude_ids);
   command
       .add_option("--file-order", arguments.file_order,
                   "The order of the query files: part-2 before part-10, or after it")

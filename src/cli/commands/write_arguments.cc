@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "dataset/file_order.h"
+#include "index/attributes/attribute_dictionary.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -25,7 +26,8 @@ void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments) {
       command.add_option("--ids", arguments.ids_file, "One id per row, as .u64bin or .npy");
   CLI::Option* id_column =
       command
-          .add_option("--id-column", arguments.id_column, "Parquet and JSON Lines (default: id)")
+          .add_option("--id-column", arguments.id_column,
+                      "Parquet and JSON Lines (default: that of the build, or id)")
           ->excludes(ids);
   command.add_flag("--row-index-ids", arguments.uses_row_index_ids, "Use row indices as ids")
       ->excludes(ids, id_column);
@@ -45,19 +47,21 @@ void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments) {
 
 absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
                                                     const WriteInputArguments& arguments,
-                                                    const v1::VersionSummary& version) {
+                                                    const pb::VersionManifest& schema) {
   WriteInputOptions options{.id_column = arguments.id_column,
                             .embedding_column = arguments.embedding_column,
-                            .metric = version.metric(),
-                            .dimension = version.dimension()};
-  for (const v1::AttributeSchema& attribute : version.attributes()) {
-    options.attributes.push_back({attribute.name(), attribute.type()});
+                            .index_columns = GetIndexColumns(schema),
+                            .metric = schema.metric(),
+                            .dimension = schema.dimension()};
+  for (const pb::AttributeColumn& column : schema.codec().attributes()) {
+    options.attributes.push_back({column.name(), std::string(GetTypeName(GetColumnType(column)))});
   }
   if (arguments.attribute_columns) {
     options.attribute_columns.emplace() =
         absl::StrSplit(*arguments.attribute_columns, ',', absl::SkipEmpty());
   }
   InputSelectionOptions selection = arguments.selection;
+  selection.has_expected_row_count = arguments.expected_row_count.has_value();
   selection.sorts_numerically = arguments.file_order == "numeric";
   if (arguments.uses_row_index_ids) options.first_row_id = 0;
   if (!arguments.ids_file.empty()) {
@@ -68,6 +72,7 @@ absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
   std::vector<InputFile> patterns;
   for (const std::string& input : arguments.inputs) {
     ASSIGN_OR_RETURN(patterns.emplace_back(), ResolveLocation(config, input));
+    options.input_paths.push_back(patterns.back().path);
   }
   ASSIGN_OR_RETURN(options.files, SelectInputFiles(patterns, selection));
   if (arguments.file_order.empty() && (options.ids_file || options.first_row_id)) {

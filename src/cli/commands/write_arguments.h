@@ -32,10 +32,11 @@ struct WriteInputArguments {
 // Adds an option for each field but `embedding_column`.
 void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments);
 
-// Lists the files, which are to be read with their vectors and the schema of `version`.
+// Lists the files, which are to be read with their vectors and the result `schema` of
+// ClusterConnection::ReadSchema.
 absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
                                                     const WriteInputArguments& arguments,
-                                                    const v1::VersionSummary& version);
+                                                    const pb::VersionManifest& schema);
 
 absl::StatusOr<std::unique_ptr<Client>> CreateWriteClient(const ClusterConnection& cluster);
 

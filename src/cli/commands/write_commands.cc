@@ -11,7 +11,9 @@
 
 #include "bench/row_writer.h"
 #include "cli/commands/id_arguments.h"
+#include "cli/commands/input_validation.h"
 #include "cli/commands/write_arguments.h"
+#include "rpc/write_limits.h"
 #include "util/request_id.h"
 #include "util/status_macros.h"
 
@@ -30,18 +32,15 @@ struct WriteArguments {
   double timeout_ms = ToMilliseconds(kDefaultClientWriteTimeout);
   uint64_t skipped_row_count = 0;
   WriteInputArguments input;
-  // Of a delete, like `input.ids_file` and `input.id_column`.
-  std::vector<std::string> ids;
+  // Of a delete, instead of `input`.
+  IdArguments ids;
 };
 
 struct RowSource {
   uint64_t row_count = 0;
-  size_t dimension = 0;
   std::vector<std::string> attribute_names;
-  // Returns the next rows.
+  // Returns the next rows that fit in one call.
   std::function<absl::StatusOr<VectorBatch>(size_t max_row_count)> read_rows;
-  // See WriteInput::CountMaxValuesPerRow.
-  size_t max_value_count = 0;
 };
 
 struct RowInterval {
@@ -62,6 +61,7 @@ struct WriteProgress {
   std::vector<RowInterval> unknown_rows;
   uint64_t call_count = 0;
   uint64_t revision = 0;
+  bool has_input_changed = false;
   // Of the first call that failed.
   absl::Status status;
 };
@@ -115,17 +115,18 @@ void FinishCall(PendingCall& call, uint64_t total_row_count, WriteProgress& prog
 // The ids of `source` are distinct, so the calls may take effect in any order.
 WriteProgress SendCalls(Client& client, WriteOperation operation, const WriteArguments& arguments,
                         const RowSource& source) {
-  const size_t rows_per_call = GetMaxRowsPerWrite(source.dimension, source.max_value_count);
   const uint64_t first_row = arguments.skipped_row_count;
   WriteProgress progress{.row_count = first_row};
   std::deque<PendingCall> calls;
   absl::Status status;
-  for (uint64_t row = 0; row < first_row && status.ok(); row += rows_per_call) {
-    status = source.read_rows(std::min(rows_per_call, first_row - row)).status();
+  for (uint64_t row = 0; row < first_row && status.ok();) {
+    const auto rows = source.read_rows(std::min(kMaxWriteRowCount, first_row - row));
+    status = rows.status();
+    if (rows.ok()) row += rows->ids.size();
   }
   // An input without rows makes one call, which returns the current revision.
   for (uint64_t row = first_row; status.ok();) {
-    const absl::StatusOr<VectorBatch> rows = source.read_rows(rows_per_call);
+    const absl::StatusOr<VectorBatch> rows = source.read_rows(kMaxWriteRowCount);
     if (calls.size() == kMaxPendingCallCount) {
       FinishCall(calls.front(), source.row_count, progress);
       calls.pop_front();
@@ -137,6 +138,7 @@ WriteProgress SendCalls(Client& client, WriteOperation operation, const WriteArg
     if (row == source.row_count) break;
   }
   for (PendingCall& call : calls) FinishCall(call, source.row_count, progress);
+  progress.has_input_changed = absl::IsAborted(status);
   progress.status.Update(status);
   return progress;
 }
@@ -153,10 +155,13 @@ std::string DescribeIncompleteWrite(const WriteProgress& progress, uint64_t row_
   if (row_count == 0 || (progress.row_count == 0 && later_rows.empty())) {
     return "No row was written";
   }
-  return absl::StrFormat(
-      "The first %d of %d rows were written%s, and no others. To continue, repeat the command with "
-      "--skip-rows %d --request-id %s",
-      progress.row_count, row_count, later_rows, progress.row_count, request_id);
+  return absl::StrFormat("The first %d of %d rows were written%s, and no others. %s",
+                         progress.row_count, row_count, later_rows,
+                         progress.has_input_changed
+                             ? "Repeat the command from the first row, with a new request id"
+                             : absl::StrFormat("To continue with the same files, repeat the "
+                                               "command with --skip-rows %d --request-id %s",
+                                               progress.row_count, request_id));
 }
 
 Json ConvertIntervals(std::span<const RowInterval> intervals) {
@@ -203,37 +208,15 @@ absl::StatusOr<CommandResult> WriteRows(const ClusterConnection& cluster, WriteO
   return result;
 }
 
-// Reads all rows, so that a bad one is found before any is written.
-absl::Status ValidateRows(WriteInput& input, size_t dimension) {
-  std::vector<std::pair<uint64_t, uint64_t>> rows_by_id;
-  IdRange id_range;
-  while (rows_by_id.size() < input.row_count()) {
-    ASSIGN_OR_RETURN(const VectorBatch rows, input.ReadRows(GetMaxRowsPerWrite(dimension, 0)));
-    for (const uint64_t id : rows.ids) rows_by_id.emplace_back(id, rows_by_id.size());
-    id_range.AddRange(rows.id_range);
-  }
-  input.SeekToStart();
-  RETURN_IF_ERROR(id_range.CheckFitsOneType());
-  std::ranges::sort(rows_by_id);
-  const auto repeated =
-      std::ranges::adjacent_find(rows_by_id, {}, [](const auto& entry) { return entry.first; });
-  if (repeated == rows_by_id.end()) return absl::OkStatus();
-  const uint64_t id = repeated->first;
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "%s: id %s is repeated from %s", input.DescribeRow(repeated[1].second),
-      id_range.min_id < 0 ? absl::StrCat(static_cast<int64_t>(id)) : absl::StrCat(id),
-      input.DescribeRow(repeated->second)));
-}
-
 template <WriteOperation kOperation>
 absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
                                            const WriteArguments& arguments) {
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(
-      const v1::VersionInfo version,
-      cluster.FindVersion({.index = arguments.index, .model_tag = arguments.model_tag}));
+      pb::VersionManifest schema,
+      cluster.ReadSchema({.index = arguments.index, .model_tag = arguments.model_tag}));
   ASSIGN_OR_RETURN(WriteInputOptions options,
-                   ResolveWriteInput(cluster.config(), arguments.input, version.summary()));
+                   ResolveWriteInput(cluster.config(), arguments.input, schema));
   if (kOperation == WriteOperation::kUpdate) options.dimension = 0;
   ASSIGN_OR_RETURN(WriteInput input, WriteInput::Open(options));
   if (const uint64_t expected_count =
@@ -242,21 +225,26 @@ absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
     return absl::InvalidArgumentError(absl::StrFormat(
         "the input has %d rows, but --expected-rows is %d", input.row_count(), expected_count));
   }
-  RETURN_IF_ERROR(ValidateRows(input, options.dimension));
-  return WriteRows(cluster, kOperation, arguments,
-                   {input.row_count(), options.dimension, input.attribute_names(),
-                    std::bind_front(&WriteInput::ReadRows, &input), input.CountMaxValuesPerRow()});
+  const pb::WriteKind kind =
+      kOperation == WriteOperation::kUpdate ? pb::WRITE_KIND_UPDATE : pb::WRITE_KIND_UPSERT;
+  RETURN_IF_ERROR(ValidateWriteInput(kind, std::move(schema), input));
+  ASSIGN_OR_RETURN(CommandResult result,
+                   WriteRows(cluster, kOperation, arguments,
+                             {input.row_count(), input.attribute_names(),
+                              std::bind_front(&WriteInput::ReadRows, &input)}));
+  result.json["attribute_columns"] = input.attribute_names();
+  return result;
 }
 
 absl::StatusOr<CommandResult> RunDelete(const GlobalOptions& global,
                                         const WriteArguments& arguments) {
-  if (arguments.ids.empty() && arguments.input.ids_file.empty()) {
+  if (arguments.ids.texts.empty() && arguments.ids.path.empty()) {
     return absl::InvalidArgumentError("expected ids or --ids FILE");
   }
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  ASSIGN_OR_RETURN(
-      std::vector<uint64_t> ids,
-      ReadIdArguments(arguments.ids, arguments.input.ids_file, arguments.input.id_column));
+  ASSIGN_OR_RETURN(std::vector<uint64_t> ids,
+                   ReadIdArguments(arguments.ids, cluster,
+                                   {.index = arguments.index, .model_tag = arguments.model_tag}));
   absl::flat_hash_set<uint64_t> distinct_ids;
   std::erase_if(ids, [&](uint64_t id) { return !distinct_ids.insert(id).second; });
   std::span<const uint64_t> unread_ids = ids;
@@ -292,14 +280,11 @@ void AddWriteCommands(CommandLine& command_line) {
     AddWriteInputOptions(command, arguments.input);
   }
   upsert.first.add_option("--embedding-column", upsert.second.input.embedding_column,
-                          "Parquet and JSON Lines (default: the only list of numbers)");
+                          "Parquet and JSON Lines (default: that of the build, or the only list)");
 
   auto [command, arguments] = command_line.AddCommand("delete", "Delete rows", RunDelete);
   AddCallOptions(command, arguments);
-  command.add_option("ID", arguments.ids)->default_str("");
-  command.add_option("--ids", arguments.input.ids_file,
-                     "A text, CSV, Parquet, .u64bin or .npy file");
-  command.add_option("--id-column", arguments.input.id_column, "Default: id, or the only column");
+  AddIdOptions(command, arguments.ids);
 }
 
 }  // namespace flashvec

@@ -340,7 +340,10 @@ class GrpcSession final : public HttpSession {
     }
     ASSIGN_OR_RETURN(stream.roles, roles);
     // The handler checks the role too, but only after its request has been parsed.
-    if (path.starts_with("/flashvec.pb.")) RETURN_IF_ERROR(stream.roles.Require(Role::kCluster));
+    if (path.starts_with("/flashvec.pb.")) {
+      const bool is_schema_call = path.starts_with("/flashvec.pb.SchemaService/");
+      RETURN_IF_ERROR(stream.roles.Require(is_schema_call ? Role::kQuery : Role::kCluster));
+    }
     stream.is_write =
         path.starts_with("/flashvec.v1.WriteService/") || path == "/flashvec.pb.LogService/Append";
     const auto& native_methods = shared_->options.native_methods;

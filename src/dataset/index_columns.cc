@@ -1,0 +1,75 @@
+#include "dataset/index_columns.h"
+
+#include <algorithm>
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "dataset/format_reader.h"
+#include "dataset/vector_reader.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+IndexColumns GetIndexColumns(const pb::VersionManifest& manifest) {
+  const pb::InputSource& source = manifest.source();
+  IndexColumns columns{source.id_column(), source.embedding_column()};
+  columns.may_have_unused_id_column =
+      source.has_has_unused_id_column()
+          ? source.has_unused_id_column()
+          : !source.id_column().empty() && !IsDefaultIdColumn(source.id_column());
+  for (const pb::AttributeColumn& column : manifest.codec().attributes()) {
+    columns.attribute_names.push_back(column.name());
+  }
+  return columns;
+}
+
+absl::StatusOr<std::vector<std::string>> ReadColumnNames(const InputFile& file) {
+  const auto reader = VectorReader::Open(file, {.ignores_ids = true, .ignores_vectors = true});
+  if (absl::IsInvalidArgument(reader.status())) return std::vector<std::string>();
+  RETURN_IF_ERROR(reader.status());
+  return (*reader)->schema().other_columns;
+}
+
+bool IsDefaultIdColumn(std::string_view name) { return absl::EqualsIgnoreCase(name, "id"); }
+
+std::string InheritColumn(const std::string& index_column,
+                          std::span<const std::string> column_names) {
+  return absl::c_contains(column_names, index_column) ? index_column : "";
+}
+
+absl::StatusOr<std::string> InheritIdColumn(const IndexColumns& index,
+                                            std::span<const std::string> column_names) {
+  std::string id_column = InheritColumn(index.id_column, column_names);
+  const auto default_column = std::ranges::find_if(column_names, IsDefaultIdColumn);
+  if (!id_column.empty() || !index.may_have_unused_id_column ||
+      default_column == column_names.end()) {
+    return id_column;
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the index has the ids of %1$s, so the column '%2$s' may hold another key; pass --id-column "
+      "%2$s if it holds the ids",
+      index.id_column.empty() ? "--ids or --row-index-ids"
+                              : "the column '" + index.id_column + "', which the file lacks",
+      *default_column));
+}
+
+absl::Status CheckPartitionIsBelowInput(std::string_view path, std::string_view attribute,
+                                        std::span<const std::string> input_paths) {
+  const std::string_view directory = FindPartitionDirectory(path, attribute);
+  const std::string prefix = absl::StrCat(directory, "/");
+  const auto is_in_directory = [&](const std::string& input_path) {
+    return input_path == directory || input_path.starts_with(prefix);
+  };
+  if (directory.empty() || std::ranges::none_of(input_paths, is_in_directory)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%1$s has no column '%2$s', and the directory %3$s is not below --input; name the attributes "
+      "with --attribute-columns, including '%2$s' only if that directory has its value",
+      path, attribute, directory));
+}
+
+}  // namespace flashvec

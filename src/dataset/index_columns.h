@@ -1,0 +1,51 @@
+// Matches the columns of a file with those from which an index was built. Builds, writes and id
+// lists share these rules; see docs/reference/input.md.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "dataset/input_file.h"
+#include "flashvec/internal/manifest.pb.h"
+
+namespace flashvec {
+
+struct IndexColumns {
+  // Empty unless an option of the build named them.
+  std::string id_column;
+  std::string embedding_column;
+  // Whether the input of the build may have had a column "id" with other values than the ids.
+  bool may_have_unused_id_column = false;
+  std::vector<std::string> attribute_names;
+};
+
+IndexColumns GetIndexColumns(const pb::VersionManifest& manifest);
+
+// Empty for a matrix, and for a file without rows or with an error that its reader will report. In
+// JSON Lines, the fields of the first row.
+absl::StatusOr<std::vector<std::string>> ReadColumnNames(const InputFile& file);
+
+// Whether `name` is "id", in any letter case.
+bool IsDefaultIdColumn(std::string_view name);
+
+// Returns `index_column` if it is one of `column_names`. Otherwise returns an empty string, with
+// which a reader selects its default.
+std::string InheritColumn(const std::string& index_column,
+                          std::span<const std::string> column_names);
+
+// InheritColumn for a file whose ids must be those of existing rows. Returns INVALID_ARGUMENT if
+// the default could select another key.
+absl::StatusOr<std::string> InheritIdColumn(const IndexColumns& index,
+                                            std::span<const std::string> column_names);
+
+// For an `attribute` that the command does not name, and that the file at `path` lacks. Returns
+// INVALID_ARGUMENT if its partition directory is one of `input_paths` or above one, since that name
+// may describe the job instead of the rows.
+absl::Status CheckPartitionIsBelowInput(std::string_view path, std::string_view attribute,
+                                        std::span<const std::string> input_paths);
+
+}  // namespace flashvec

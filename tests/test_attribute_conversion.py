@@ -1,0 +1,172 @@
+"""An attribute value converts without loss or is refused, and what `get` returns can be written."""
+
+import datetime
+import json
+import math
+import urllib.error
+import urllib.request
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import flashvec
+
+LARGE = 2**60 + 1
+# Each row is repeated.
+ATTRIBUTES = {
+    "creator": pa.array([LARGE, 7, -LARGE, None]),
+    "bid": pa.array([math.inf, 1e308, 1.2345678901234568e20, 2.0]),
+    "viewers": pa.array([[LARGE], [1, LARGE], [], None]),
+    "code": pa.array([str(LARGE), "Infinity", "7", None]),
+    "day": pa.array([3_000_000, -800_000, 0, None], pa.date32()),
+    "expiry": pa.array([2**62, -(2**62), 1, None], pa.timestamp("us")),
+}
+ROW_COUNT = 200
+IDS = np.arange(ROW_COUNT)
+VECTORS = np.random.default_rng(1).normal(size=(ROW_COUNT, 4)).astype(np.float32)
+OPTIONS = {"k_range": "1:200", "encoding": "raw"}
+
+
+def write_export(path, **attributes):
+    columns = {name: values.take(IDS % len(values)) for name, values in attributes.items()}
+    path.parent.mkdir(exist_ok=True)
+    pq.write_table(pa.table({"id": IDS, "embedding": list(VECTORS), **columns}), path)
+    return {"input": path, "attribute_columns": ",".join(attributes), "metric": "l2", **OPTIONS}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, tmp_path_factory):
+    cluster = start_module_cluster(nodes=1, settings={"controller.auto_compaction": False})
+    path = tmp_path_factory.mktemp("input") / "items.parquet"
+    cluster.run("build", "items", **write_export(path, **ATTRIBUTES))
+    return cluster
+
+
+def read_attributes(cluster, ids, index="items"):
+    with cluster.connect() as client:
+        rows = client.get(index, ids, min_revision=client.get_revision(index), timeout=60)
+    return {name: list(values) for name, values in rows.attributes.items()}
+
+
+def post_json(cluster, method, body):
+    """Parses every number of the response as a float64, as JavaScript does."""
+    address = cluster.read_config("node0")["node"]["http_address"]
+    request = urllib.request.Request(
+        f"http://{address}/v1/indexes/items/{method}",
+        json.dumps(body).encode(),
+        {"Content-Type": "application/json"},
+    )
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return json.load(response, parse_int=lambda text: int(float(text)))
+
+
+@pytest.mark.parametrize("ids", [[0, 1, 2, 3], [0], [1], [2], [0, 2]])
+@pytest.mark.parametrize("interface", ["python", "http", "command"])
+def test_result_of_get_can_be_written_back(cluster, tmp_path, interface, ids):
+    expected_attributes = read_attributes(cluster, ids)
+    new_ids = [ROW_COUNT + row for row in ids]
+    client = cluster.connect()
+    client.delete("items", new_ids)
+    if interface == "python":
+        rows = client.get("items", ids, timeout=60)
+        client.upsert("items", new_ids, rows.vectors, rows.attributes)
+    elif interface == "http":
+        rows = post_json(cluster, "get", {"ids": ids})
+        body = {"ids": new_ids, "vectors": rows["vectors"], "attributes": rows["attributes"]}
+        post_json(cluster, "upsert", body)
+    else:
+        cluster.run("get", "items", *ids, output=tmp_path / "rows.jsonl")
+        np.save(tmp_path / "ids.npy", new_ids)
+        cluster.run("upsert", "items", input=tmp_path / "rows.jsonl", ids=tmp_path / "ids.npy")
+    assert read_attributes(cluster, new_ids) == expected_attributes
+
+
+def test_http_filters_by_a_large_integer_that_it_returned(cluster):
+    (creator,) = post_json(cluster, "get", {"ids": [0]})["attributes"]["creator"]
+    for conditions in ({"creator": creator}, {"viewers": creator, "bid": "Infinity"}):
+        body = {"query": [0] * 4, "k": 200, "filter": conditions, "timeout_us": 60_000_000}
+        ids = {int(text) for text in post_json(cluster, "search", body)["ids"]}
+        assert ids & set(IDS) == set(IDS[::4])
+
+
+@pytest.mark.parametrize("bids", [[2**53 + 1, 1.5], [1.5, 2**53 + 1], [str(2**53 + 1), 1.5]])
+def test_http_refuses_an_integer_that_a_float_would_round(cluster, bids):
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        post_json(cluster, "update", {"ids": [8, 9], "attributes": {"bid": bids}})
+
+
+@pytest.mark.parametrize("text", ["00123", " 9", "-0", "+7"])
+def test_http_refuses_an_id_that_would_return_as_another_text(cluster, text):
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        post_json(cluster, "upsert", {"ids": [text], "vectors": [[1, 2, 3, 4]]})
+
+
+def test_python_converts_each_time_and_decimal_by_itself(cluster):
+    times = [np.datetime64("9999-12-31T00:00:00"), np.datetime64("2030-06-01T12:00:00", "ns")]
+    attributes = {
+        "expiry": times,
+        "creator": [Decimal(LARGE + 1), Decimal("3.00")],
+        "bid": [Decimal("19.99"), Decimal("1E+30")],
+    }
+    client = cluster.connect()
+    client.upsert("items", [1000, 1001], VECTORS[:2], attributes)
+    stored = read_attributes(cluster, [1000, 1001])
+    assert [time.item() for time in stored["expiry"]] == [
+        datetime.datetime(9999, 12, 31),
+        datetime.datetime(2030, 6, 1, 12),
+    ]
+    assert (stored["creator"], stored["bid"]) == ([LARGE + 1, 3], [19.99, 1e30])
+    result = client.search(
+        "items", VECTORS[0], 9, filter={"creator": Decimal(LARGE + 1)}, timeout=60
+    )
+    assert result.ids.tolist() == [1000]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("expiry", np.datetime64(1, "ns")),
+        ("expiry", np.datetime64(2**62, "s")),
+        ("expiry", "1970-01-01T00:00:00.000000001Z"),
+        ("bid", Decimal("0.333333333333333333")),
+        ("creator", Decimal(LARGE) + Decimal("0.5")),
+    ],
+)
+def test_python_refuses_a_value_that_would_change(cluster, name, value):
+    client = cluster.connect()
+    for values in ([value], np.array([value])):
+        with pytest.raises(flashvec.InvalidArgumentError, match=name):
+            client.update("items", [8], {name: values})
+    with pytest.raises(flashvec.InvalidArgumentError, match=name):
+        client.search("items", VECTORS[0], 1, filter={name: value}, timeout=60)
+
+
+def test_build_reads_decimals_and_timestamps_exactly_or_refuses_them(cluster, tmp_path):
+    path, decimal_type = tmp_path / "a.parquet", pa.decimal128(38, 18)
+    sellers = pa.array([Decimal(LARGE), Decimal(LARGE + 1)], decimal_type)
+    prices = pa.array([Decimal("19.99"), Decimal(20)], decimal_type)
+    cluster.run("build", "decimals", **write_export(path, seller=sellers, price=prices))
+    stored = read_attributes(cluster, [0, 1], "decimals")
+    assert stored == {"seller": [LARGE, LARGE + 1], "price": [19.99, 20]}
+    for values in (
+        pa.array([Decimal("0.333333333333333333")], decimal_type),
+        pa.array([Decimal(LARGE), Decimal("1.5")], decimal_type),
+        pa.array([1], pa.timestamp("ns")),
+        pa.array([2**62], pa.timestamp("ms")),
+    ):
+        assert "'x'" in cluster.run_failing("build", "refused", **write_export(path, x=values))
+
+
+def test_float_attribute_comes_from_partition_directories(cluster, tmp_path):
+    for row, name in enumerate(["4.5", "4", "1e-07"]):
+        (tmp_path / f"rating={name}").mkdir()
+        table = pa.table({"id": IDS[row::3], "embedding": list(VECTORS[row::3])})
+        pq.write_table(table, tmp_path / f"rating={name}/a.parquet")
+    options = {"attribute_columns": "rating", "attribute_types": "rating=float", **OPTIONS}
+    cluster.build("ratings", tmp_path, **options)
+    assert "rating" not in str(cluster.build("ratings", tmp_path)["warnings"])
+    cluster.run("upsert", "ratings", input=tmp_path)
+    assert read_attributes(cluster, [0, 1, 2], "ratings") == {"rating": [4.5, 4, 1e-7]}
