@@ -2,9 +2,12 @@
 
 #include <utility>
 
+#include <absl/base/no_destructor.h>
+
 #include "flashvec/internal/peer.pb.h"
 #include "flashvec/v1/row_service.pb.h"
 #include "flashvec/v1/write_service.pb.h"
+#include "serve/json/json_budget.h"
 #include "serve/json/request_json.h"
 #include "serve/json/response_json.h"
 #include "util/status_macros.h"
@@ -12,13 +15,26 @@
 namespace flashvec {
 namespace {
 
+JsonBudget& GetProcessJsonBudget() {
+  static absl::NoDestructor<JsonBudget> budget;
+  return *budget;
+}
+
 template <typename Request>
 HttpMethod CreateMethod(std::string name, pb::NodeMethod number, Role role) {
-  const auto convert_request = [](std::string_view index,
-                                  std::string_view json) -> absl::StatusOr<std::string> {
-    Request request;
-    RETURN_IF_ERROR(ParseRequestJson(index, json, request));
-    return request.SerializeAsString();
+  const size_t max_value_count =
+      role == Role::kWrite ? kMaxWriteJsonValueCount : kMaxQueryJsonValueCount;
+  const auto convert_request = [max_value_count](
+                                   std::string_view index,
+                                   std::string_view json) -> absl::StatusOr<std::string> {
+    std::string bytes;
+    RETURN_IF_ERROR(GetProcessJsonBudget().RunParser(json, max_value_count, [&] {
+      Request request;
+      absl::Status status = ParseRequestJson(index, json, request);
+      if (status.ok()) bytes = request.SerializeAsString();
+      return status;
+    }));
+    return bytes;
   };
   return {std::move(name), static_cast<MethodNumber>(number), role, convert_request};
 }
