@@ -12,18 +12,20 @@
 #include "index/kernels/simd_target.h"
 #include "index/types.h"
 #include "util/release.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
 
 constexpr int kUsageExitCode = 2;
+constexpr std::string_view kLayoutCharacters = "\n\t";
 
 absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print_json) {
   if (!result.ok()) return result.status();
   if (print_json && !result->json.is_null()) {
     std::cout << result->json.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
   } else {
-    std::cout << result->text;
+    std::cout << EscapeUnprintableBytes(result->text, kLayoutCharacters);
   }
   // EPIPE means that the reader, such as `head`, needs no more output.
   if (!std::cout.flush() && errno != EPIPE) {
@@ -108,7 +110,7 @@ int CommandLine::Run(int argc, const char* const* argv) {
     status = absl::Status(absl::ErrnoToStatusCode(error.code().value()), error.what());
   }
   if (status.ok()) return EXIT_SUCCESS;
-  std::cerr << "flashvec: " << status << '\n';
+  std::cerr << "flashvec: " << EscapeUnprintableBytes(status.ToString(), kLayoutCharacters) << '\n';
   return EXIT_FAILURE;
 }
 
@@ -140,14 +142,15 @@ std::string FormatTable(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths(rows.front().size());
   for (const auto& row : rows) {
     for (size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
+      widths[column] = std::max(widths[column], EscapeUnprintableBytes(row[column]).size());
     }
   }
   std::string text;
   for (const auto& row : rows) {
     std::string line;
     for (size_t column = 0; column < row.size(); ++column) {
-      line += row[column] + std::string(widths[column] - row[column].size() + 2, ' ');
+      const std::string cell = EscapeUnprintableBytes(row[column]);
+      line += cell + std::string(widths[column] - cell.size() + 2, ' ');
     }
     absl::StrAppend(&text, absl::StripTrailingAsciiWhitespace(line), "\n");
   }

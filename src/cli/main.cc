@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "util/log_formatter.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/lsan_interface.h>
@@ -32,6 +33,7 @@ int main(int argc, char** argv) {
   absl::InitializeLog();
   absl::SetStderrThreshold(absl::LogSeverityAtLeast::kError);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("flashvec"));
+  spdlog::set_formatter(flashvec::CreateLogFormatter());
 
   flashvec::CommandLine command_line;
   flashvec::AddClusterCommands(command_line);

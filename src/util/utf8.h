@@ -14,8 +14,11 @@ inline constexpr size_t kMaxSanitizedMessageBytes = 2048;
 
 bool IsValidUtf8(std::string_view text);
 
-// Returns `message` as valid UTF-8 of at most kMaxSanitizedMessageBytes. An invalid byte becomes
-// "\xHH", and a truncated message ends in "...".
+// Returns `text` as one line of valid UTF-8 that a terminal does not interpret. Invalid bytes and
+// control characters, except those in `kept_characters`, become escapes such as "\xHH" and "\n".
+std::string EscapeUnprintableBytes(std::string_view text, std::string_view kept_characters = "");
+
+// EscapeUnprintableBytes, for at most kMaxSanitizedMessageBytes. A truncated message ends in "...".
 std::string SanitizeMessage(std::string_view message);
 
 }  // namespace flashvec

@@ -13,6 +13,11 @@ TEST(SanitizeMessageTest, EscapesOnlyInvalidBytes) {
   EXPECT_EQ(SanitizeMessage("caf\xe9 商\xe5\x93"), R"(caf\xe9 商\xe5\x93)");
 }
 
+TEST(SanitizeMessageTest, EscapesControlCharacters) {
+  EXPECT_EQ(SanitizeMessage("a\nb\x1b[2K\x7f\u009b\u00a9"), R"(a\nb\x1b[2K\x7f\xc2\x9b©)");
+  EXPECT_EQ(EscapeUnprintableBytes("a\r\n", "\n"), "a\\r\n");
+}
+
 TEST(SanitizeMessageTest, TruncatesAtACharacterBoundary) {
   const std::string longest(kMaxSanitizedMessageBytes, 'x');
   EXPECT_EQ(SanitizeMessage(longest), longest);
