@@ -236,7 +236,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     std::set<uint64_t> list_set_ids;
     for (const auto& [name, index] : view->indexes) {
       for (const auto& [number, version] : index.versions) {
-        list_set_ids.insert(version.data->list_set_id());
+        list_set_ids.insert(version.data->contents_id());
       }
     }
     group_cache_->RetainListSets(std::move(list_set_ids));

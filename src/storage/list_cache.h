@@ -14,7 +14,7 @@ namespace flashvec {
 
 // Names immutable bytes, so entries need no invalidation.
 struct CacheKey {
-  // For example a version's list_set_id, hashed with the kind of block.
+  // For example a version's contents_id, hashed with the kind of block.
   uint64_t space = 0;
   // For example a packed ListId.
   uint64_t block = 0;

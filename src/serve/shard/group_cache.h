@@ -29,7 +29,8 @@ struct GroupSet {
 };
 
 // Group blocks that were copied from other nodes. A query scores hundreds of them, so they are kept
-// parsed. Blocks are immutable, and the oldest are evicted first. Thread-safe.
+// parsed. Blocks are immutable, and the oldest are evicted first. Each `list_set_id` must identify
+// their bytes, as VersionData::contents_id does. Thread-safe.
 class GroupCache {
  public:
   explicit GroupCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}

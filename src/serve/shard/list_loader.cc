@@ -27,7 +27,7 @@ struct ListRead {
 };
 
 CacheKey MakeCacheKey(const VersionData& version, ListId id) {
-  return {.space = version.list_set_id(), .block = id.Pack()};
+  return {.space = version.contents_id(), .block = id.Pack()};
 }
 
 }  // namespace

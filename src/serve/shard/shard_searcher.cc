@@ -16,7 +16,7 @@ GroupSet ShardSearcher::FindGroups(const ShardScope& scope, std::span<const Grou
     block != nullptr ? groups.blocks.push_back(block) : groups.missing_ids.push_back(id);
   }
   if (group_cache_ != nullptr && !groups.missing_ids.empty()) {
-    group_cache_->FindGroups(scope.data().list_set_id(), groups);
+    group_cache_->FindGroups(scope.data().contents_id(), groups);
   }
   return groups;
 }
@@ -31,7 +31,7 @@ Task<absl::Status> ShardSearcher::FetchMissingGroups(ShardScope scope, GroupSet&
                         GroupBlock::Parse(scope.data().codec().dimension(), response.blocks(i)));
     groups.AddCopy(std::make_shared<const GroupBlock>(std::move(block)));
     if (group_cache_ == nullptr) continue;
-    group_cache_->Insert(scope.data().list_set_id(), ids[i], groups.copies.back());
+    group_cache_->Insert(scope.data().contents_id(), ids[i], groups.copies.back());
   }
   context_.counters.RecordEvent(Event::kBlockFetched, ids.size());
   co_return absl::OkStatus();

@@ -35,6 +35,9 @@ class VersionData {
   const pb::VersionManifest& manifest() const { return manifest_; }
   uint64_t version() const { return manifest_.version(); }
   uint64_t list_set_id() const { return manifest_.list_set_id(); }
+  // Identifies the bytes of all lists and group blocks, since each shard id hashes their checksums.
+  // `list_set_id` does not: two compactions of the same rows can have one id and different lists.
+  uint64_t contents_id() const { return shard_ids_.front(); }
   const Codec& codec() const { return codec_; }
   const Router& router() const { return *router_; }
   const ShardMap& shard_map() const { return shard_map_; }
