@@ -66,3 +66,18 @@ def test_command_with_an_expired_generated_id_is_refused_once_ids_are_evicted(st
     assert admin.set_quota("items", 10**9, request_id=old_ids[0]).drive_quota_bytes < 10**9
     with pytest.raises(flashvec.FailedPreconditionError, match="too long ago"):
         admin.set_quota("items", 10**9, request_id=old_ids[1])
+
+
+def test_denial_that_is_repeated_after_a_drop_is_refused(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1)
+    build_index(cluster, price=[1] * ROW_COUNT)
+    admin = cluster.connect_admin()
+    admin.deny_ids("items", [7], request_id="takedown")
+    admin.drop_index("items", request_id="drop")
+    build_index(cluster, price=[1] * ROW_COUNT)
+
+    with pytest.raises(flashvec.InvalidArgumentError, match="before the index was dropped"):
+        admin.deny_ids("items", [7], request_id="takedown")
+    admin.drop_index("items", request_id="drop")
+    for _ in range(2):
+        assert admin.deny_ids("items", [7], request_id="new takedown").denied_id_count == 1

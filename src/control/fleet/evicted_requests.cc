@@ -56,7 +56,8 @@ absl::StatusOr<bool> EvictedRequests::IsRecorded(std::string_view index, const p
   ASSIGN_OR_RETURN(const std::optional<EtcdEntry> entry,
                    etcd_.Get(GetRequestKey(index, HashBytes(request.request_id()))));
   if (entry) {
-    ASSIGN_OR_RETURN(const auto evicted_log, ParseEtcdValue<pb::RequestLog>(*entry));
+    ASSIGN_OR_RETURN(auto evicted_log, ParseEtcdValue<pb::RequestLog>(*entry));
+    evicted_log.set_salt(log.salt());
     return request.IsRecorded(evicted_log);
   }
   if (const auto entries = commands.find(request.GetCommandName());

@@ -29,10 +29,12 @@ absl::StatusOr<bool> RequestKey::IsRecorded(const pb::RequestLog& log) const {
   for (const auto& [type_name, entries] : log.entries()) {
     const auto id_hash = std::ranges::find(entries.id_hashes(), HashBytes(request_id_));
     if (id_hash == entries.id_hashes().end()) continue;
-    if (entries.request_hashes(id_hash - entries.id_hashes().begin()) == request_hash_) return true;
-    return absl::InvalidArgumentError(
-        absl::StrFormat("request_id \"%s\" was used for a %s with other arguments",
-                        absl::CHexEscape(request_id_), type_name));
+    if (entries.request_hashes(id_hash - entries.id_hashes().begin()) == GetRequestHash(log)) {
+      return true;
+    }
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "request_id \"%s\" was used for a %s with other arguments%s", absl::CHexEscape(request_id_),
+        type_name, log.salt() == 0 ? "" : ", or before the index was dropped; use a new one"));
   }
   return false;
 }
@@ -44,7 +46,7 @@ void RequestKey::AppendToLog(pb::RequestLog& log) const {
     entries.mutable_request_hashes()->erase(entries.request_hashes().begin());
   }
   entries.add_id_hashes(HashBytes(request_id_));
-  entries.add_request_hashes(request_hash_);
+  entries.add_request_hashes(GetRequestHash(log));
 }
 
 }  // namespace flashvec
