@@ -26,6 +26,7 @@ MANUAL = (REPOSITORY / "docs/guides/kubernetes.md").read_text()
 SOURCE_FILE_NAMES = {
     "flashvec-config": ["cluster.toml"],
     "flashvec-secrets": ["secrets.toml", "ca.pem"],
+    "flashvec-callers": ["callers.toml"],
     "flashvec-admin": ["admin.toml"],
     "flashvec-tls": ["tls.crt", "tls.key"],
 }
@@ -128,6 +129,9 @@ def test_containers_form_a_cluster_and_pass_their_probes(start_cluster, tmp_path
         Pod(workload, tmp_path / workload["metadata"]["name"], tmp_path, ports)
         for workload in WORKLOADS
     )
+    worker_files = (tmp_path / "flashvec-worker").rglob("*.toml")
+    worker_config = "".join(path.read_text() for path in worker_files)
+    assert re.findall(r"^(\w+)_token =", worker_config, re.M) == ["cluster"]
     dataset = generate_dataset(tmp_path, 2000)
 
     with contextlib.ExitStack() as stack:
@@ -141,7 +145,7 @@ def test_containers_form_a_cluster_and_pass_their_probes(start_cluster, tmp_path
         build = ["build", "items", "--input", dataset.base_path, "--metric", "l2"]
         run_command(BINARY, *build, "--k-range", "1:10", env=controller.environment)
         assert node.passes_probes()
-        token = re.search(r'query_token = "(\w+)"', (tmp_path / "secrets.toml").read_text())[1]
+        token = re.search(r'query_token = "(\w+)"', (tmp_path / "callers.toml").read_text())[1]
         address = f"127.0.0.1:{ports[7001]}"
         with flashvec.Client(address, token=token, tls_ca_file=tmp_path / "ca.pem") as client:
             assert len(client.search("items", dataset.queries[0], 10, timeout=60).ids) == 10

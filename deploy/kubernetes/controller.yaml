@@ -57,7 +57,7 @@ spec:
           env:
             # `kubectl exec POD -- flashvec status` uses it too.
             - name: FLASHVEC_CONFIG
-              value: /etc/flashvec/cluster.toml:/etc/flashvec/secrets.toml:/etc/flashvec/admin.toml
+              value: /etc/flashvec/cluster.toml:/etc/flashvec/secrets.toml:/etc/flashvec/callers.toml:/etc/flashvec/admin.toml
           ports:
             - { name: grpc, containerPort: 7010 }
             - { name: https, containerPort: 7011 }
@@ -84,5 +84,6 @@ spec:
             sources:
               - configMap: { name: flashvec-config }
               - secret: { name: flashvec-secrets }
+              - secret: { name: flashvec-callers }
               - secret: { name: flashvec-tls }
               - secret: { name: flashvec-admin }

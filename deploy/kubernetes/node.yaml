@@ -76,7 +76,7 @@ spec:
             - --set=security.tls_certificate_file=/etc/flashvec/tls.crt
             - --set=security.tls_key_file=/etc/flashvec/tls.key
           env:
-            - { name: FLASHVEC_CONFIG, value: "/etc/flashvec/cluster.toml:/etc/flashvec/secrets.toml" }
+            - { name: FLASHVEC_CONFIG, value: "/etc/flashvec/cluster.toml:/etc/flashvec/secrets.toml:/etc/flashvec/callers.toml" }
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: CPU_COUNT, valueFrom: { resourceFieldRef: { resource: requests.cpu } } }
           ports:
@@ -120,6 +120,7 @@ spec:
             sources:
               - configMap: { name: flashvec-config }
               - secret: { name: flashvec-secrets }
+              - secret: { name: flashvec-callers }
               - secret: { name: flashvec-tls }
   # One local volume for each physical drive.
   volumeClaimTemplates:

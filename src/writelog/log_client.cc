@@ -44,6 +44,7 @@ absl::StatusOr<std::unique_ptr<LogClient>> LogClient::Create(
     const std::vector<std::string>& controller_addresses, const Security& security) {
   auto client = std::make_unique<LogClient>();
   client->addresses_ = controller_addresses;
+  client->write_token_ = security.GetToken(Role::kWrite);
   for (const std::string& address : controller_addresses) {
     ASSIGN_OR_RETURN(const auto channel, CreateGrpcChannel(address, security, Role::kCluster));
     client->stubs_.push_back(pb::LogService::NewStub(channel));
@@ -53,6 +54,7 @@ absl::StatusOr<std::unique_ptr<LogClient>> LogClient::Create(
 
 void LogClient::StartAppend(pb::AppendRequest request, TimePoint deadline, AppendCallback on_done) {
   if (stubs_.empty()) return on_done(CreateNoControllerError());
+  request.set_write_token(write_token_);
   StartAttempt(
       std::make_shared<AppendCall>(AppendCall{std::move(request), deadline, std::move(on_done)}));
 }

@@ -50,6 +50,7 @@ class LogClient {
                      const grpc::Status& status);
 
   std::vector<std::string> addresses_;
+  std::string write_token_;
   std::vector<std::unique_ptr<pb::LogService::Stub>> stubs_;
 
   std::mutex mutex_;

@@ -62,6 +62,9 @@ class LogService final : public pb::LogService::CallbackService {
                                    const pb::AppendRequest* request,
                                    pb::AppendResponse* response) override {
     return StartCall(*context, [&](LogLeader& leader, grpc::ServerUnaryReactor* reactor) {
+      if (const absl::Status status = leader.AuthorizeAppend(*request, security_); !status.ok()) {
+        return reactor->Finish(ToGrpcStatus(status));
+      }
       leader.StartAppend(*request, [reactor, response](const absl::StatusOr<uint64_t>& revision) {
         response->set_revision(revision.value_or(0));
         reactor->Finish(ToGrpcStatus(revision.status()));
@@ -128,6 +131,19 @@ void LogLeader::WaitUntilStopped() { pool_.WaitUntilIdle(); }
 
 LogLeader::Log& LogLeader::GetLog(const std::string& index) {
   return logs_.try_emplace(index, store_, index).first->second;
+}
+
+absl::Status LogLeader::AuthorizeAppend(const pb::AppendRequest& request,
+                                        const Security& security) const {
+  const absl::StatusOr<RoleSet> roles = security.Authenticate(request.write_token());
+  if (roles.ok() && roles->Contains(Role::kWrite)) return absl::OkStatus();
+  if (!catalog_->DoAllNodesSendWriteToken()) return absl::OkStatus();
+  if (catalog_->CountRunningNodes() == 0) {
+    return absl::UnavailableError("the leader does not yet know the releases of the nodes");
+  }
+  return absl::PermissionDeniedError(
+      "the method requires the write token; nodes and controllers need the same "
+      "security.write_token");
 }
 
 void LogLeader::StartAppend(pb::AppendRequest request, const AppendCallback& on_done) {

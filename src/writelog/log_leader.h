@@ -49,6 +49,8 @@ class LogCatalog {
   virtual absl::Status EnableWrites(const std::string& index) = 0;
   // Does no I/O.
   virtual size_t CountRunningNodes() = 0;
+  // False while a node of release 0.5.0 runs. Does no I/O.
+  virtual bool DoAllNodesSendWriteToken() = 0;
   // See head_record.h.
   virtual absl::StatusOr<pb::LogHeads> ReadHeads() = 0;
   virtual absl::Status WriteHeads(const pb::LogHeads& heads) = 0;
@@ -70,6 +72,7 @@ class LogLeader {
   // Waits for the requests to the store that were running at Stop.
   void WaitUntilStopped();
 
+  absl::Status AuthorizeAppend(const pb::AppendRequest& request, const Security& security) const;
   void StartAppend(pb::AppendRequest request, const AppendCallback& on_done);
   void StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse& response,
                  LogFeed::PollCallback on_done);

@@ -66,6 +66,9 @@ class FakeCatalog final : public LogCatalog {
   std::mutex mutex;
   pb::LogHeads heads;
   std::atomic<size_t> node_count = 0;
+  bool DoAllNodesSendWriteToken() override { return !has_old_node; }
+
+  std::atomic<bool> has_old_node = false;
   std::atomic<uint64_t> term = 0;
   std::atomic<bool> is_leader = true;
   std::atomic<bool> has_writes = false;
@@ -230,6 +233,29 @@ TEST_F(LogServiceTest, ARefusalAfterAnAttemptWithoutAResultIsAnUnknownOutcome) {
                       [&](const auto& revision) { result.set_value(revision); });
   EXPECT_THAT(result.get_future().get(), IsError(StatusCode::kUnknown, "does not exist"));
   EXPECT_EQ(StoredLog(store_, "items").ReadHead().value().end.revision, 2);
+}
+
+TEST_F(LogServiceTest, AnAppendNeedsTheWriteTokenOnceAllNodesSendIt) {
+  catalog_->node_count = 1;
+  const SecurityOptions worker_options = {.cluster_token = std::string(kMinTokenBytes, 'c')};
+  SecurityOptions node_options = worker_options;
+  node_options.write_token = std::string(kMinTokenBytes, 'w');
+  const auto node_security = Security::Load(node_options).value();
+  Controller controller(*node_security);
+  controller.leader.Exchange(leaders_.back());
+  const auto append_with_tokens = [&](const SecurityOptions& options) {
+    std::promise<absl::Status> result;
+    const auto client =
+        LogClient::Create({controller.server->address()}, *Security::Load(options).value()).value();
+    client->StartAppend(CreateDeleteCall(2, 2), Clock::now() + std::chrono::minutes(2),
+                        [&](const auto& revision) { result.set_value(revision.status()); });
+    return result.get_future().get();
+  };
+  EXPECT_THAT(append_with_tokens(worker_options),
+              IsError(StatusCode::kPermissionDenied, "write token"));
+  EXPECT_OK(append_with_tokens(node_options));
+  catalog_->has_old_node = true;
+  EXPECT_OK(append_with_tokens(worker_options));
 }
 
 TEST_F(LogServiceTest, DelaysWritesWhileAFollowerIsBehind) {

@@ -64,6 +64,13 @@ class FleetLogCatalog final : public LogCatalog {
         catalog.nodes, [&](const auto& node) { return catalog.IsNodeRunning(node.first); });
   }
 
+  bool DoAllNodesSendWriteToken() override {
+    const Catalog catalog = leader_.editor().GetWatchedCopy();
+    return std::ranges::none_of(catalog.nodes, [&](const auto& node) {
+      return node.second->release().empty() && catalog.IsNodeRunning(node.first);
+    });
+  }
+
   absl::StatusOr<pb::LogHeads> ReadHeads() override { return ReadLogHeads(etcd_); }
 
   absl::Status WriteHeads(const pb::LogHeads& heads) override {

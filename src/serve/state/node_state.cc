@@ -30,6 +30,7 @@
 #include "util/name.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
+#include "util/release.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
 
@@ -57,6 +58,7 @@ pb::NodeRecord CreateIdentity(const NodeStateOptions& options,
   record.set_zone(options.zone);
   record.set_pid(getpid());
   record.set_max_format_version(kFormatVersion);
+  record.set_release(GetRelease());
   record.set_incarnation(GenerateRandomId());
   *record.mutable_addresses() = options.addresses;
   *record.mutable_location() = GetProcessLocation(directory_lock);
