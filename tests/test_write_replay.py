@@ -34,7 +34,8 @@ def test_new_model_keeps_rows_that_were_deleted_and_upserted_under_another_tag(c
     client.delete("models", IDS[:50])
     client.upsert("models", IDS[10:50], VECTORS[10:50])
     client.delete("models", IDS[10:20])
-    build_export(cluster, "models", {"embedding": list(VECTORS[::-1])}, model_tag="new")
+    options = {"model_tag": "new", "allow_missing_upserts": True}
+    build_export(cluster, "models", {"embedding": list(VECTORS[::-1])}, **options)
     for model_tag in ("old", "new"):
         assert search_all_ids(client, "models", model_tag=model_tag) == set(range(20, ROW_COUNT))
 

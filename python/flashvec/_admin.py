@@ -287,7 +287,7 @@ class AdminClient:
         return self._change_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
 
     def unload_version(self, index: str, version: int, **options: Any) -> admin_pb.IndexInfo:
-        """Undoes `load_version`, or stops the publication of a version that is still loading."""
+        """Unloads a canary or the previous version, or stops the publication of a loading one."""
         request = admin_pb.PublishRequest(
             index=index, version=version, mode=admin_pb.PUBLISH_MODE_UNLOAD, **options
         )
@@ -301,6 +301,7 @@ class AdminClient:
         allow_shrink: bool = False,
         allow_space_change: bool = False,
         allow_schema_change: bool = False,
+        allow_missing_upserts: bool = False,
         discard_rollback_version: bool = False,
         request_id: str = "",
     ) -> admin_pb.IndexInfo:
@@ -311,6 +312,7 @@ class AdminClient:
             allow_shrink=allow_shrink,
             allow_space_change=allow_space_change,
             allow_schema_change=allow_schema_change,
+            allow_missing_upserts=allow_missing_upserts,
             discard_rollback_version=discard_rollback_version,
             request_id=request_id,
         )

@@ -12,6 +12,7 @@
 #include "build/verification/verify_version.h"
 #include "dataset/testing/dataset_files.h"
 #include "index/attributes/attribute_tuple.h"
+#include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -240,6 +241,44 @@ TEST_P(BuildWritesTest, TrainsNewListsForAValueThatByteListsCannotHold) {
     ASSERT_OK_AND_ASSIGN(build, BuildNextVersion());
     ExpectLiveRows(build.manifest);
   }
+}
+
+TEST_P(BuildWritesTest, CombinesTheWritesOfAnIdBeforeItsBucketReceivesThem) {
+  ASSERT_OK(BuildNextVersion());
+  for (int call = 0; call < 200; ++call) UpsertRows({7}, absl::StrCat("c", call));
+  uint64_t routed_count = 0;
+  const auto count_writes = [&](const StagePlan& plan, StageResults& results) {
+    if (plan.name != "route-writes") return;
+    for (const pb::TaskResult& result : results) {
+      pb::TaskSummary summary;
+      CHECK_OK(ReadMessage(*store_, result.summary(), summary));
+      routed_count += summary.sent_row_digest().count();
+    }
+  };
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build,
+                       BuildNextVersion({.on_stage_complete = count_writes}));
+  ExpectLiveRows(build.manifest);
+  EXPECT_EQ(routed_count, 1);
+}
+
+TEST_P(BuildWritesTest, KeepsTheTypesOfAttributesAndIdsOfALogOfAnotherSchema) {
+  ASSERT_OK(BuildNextVersion());
+  UpsertRows({UINT64_MAX}, "unsigned");
+  ASSERT_OK(BuildNextVersion());
+  log_.AppendRecord(MakeWriteRecord(pb::WRITE_KIND_UPDATE, MakeRowIndices(1), {},
+                                    {{"price", MakeFloatKey(1.5)}}));
+  expected_rows_[0].second = MakeTuple("", MakeStringKey("us"));
+  for (const uint64_t id : {uint64_t{7}, UINT64_MAX - 1}) {
+    pb::WriteRecord record =
+        MakeWriteRecord(pb::WRITE_KIND_UPSERT, std::vector{id}, vectors_.view().SliceRows(7, 1));
+    record.set_has_signed_ids(true);
+    log_.AppendRecord(record);
+    expected_rows_[id] = {expected_rows_[7].first, MakeTuple("", "")};
+  }
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, BuildNextVersion());
+  ExpectLiveRows(build.manifest);
+  EXPECT_TRUE(IsIntegerKey(build.manifest.codec().attributes(0).keys(0)));
+  EXPECT_FALSE(build.manifest.has_signed_ids());
 }
 
 TEST_P(BuildWritesTest, RecomputesLostMergedRows) {

@@ -105,10 +105,11 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
   const pb::BuildLayout& layout = history.layout();
   if (IsCompactionStageNext(history)) return PlanCompactionStage(history);
   switch (history.GetLastStageKind()) {
-    case pb::STAGE_PIN:
-      return MergesWrites(history.spec()) && history.stage_count() == 1
-                 ? PlanRouteWritesStage(history)
-                 : PlanScanStage(history);
+    case pb::STAGE_PIN: {
+      ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+      return pin->summaries[0].log_range_ends().empty() ? PlanScanStage(history)
+                                                        : PlanRouteWritesStage(history);
+    }
     case pb::STAGE_ROUTE_WRITES:
       return PlanMergeWritesStage(history);
     case pb::STAGE_MERGE_WRITES:

@@ -13,6 +13,7 @@
 #include "build/stages/id_index.h"
 #include "build/stages/merge_writes.h"
 #include "build/stages/query_assignment.h"
+#include "build/stages/routed_writes.h"
 #include "build/stages/stages.h"
 #include "build/task/build_error.h"
 #include "build/task/shuffle.h"

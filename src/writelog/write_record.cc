@@ -29,21 +29,18 @@ std::vector<std::optional<size_t>> MatchColumns(const pb::WriteRecord& record,
   std::vector<std::optional<size_t>> positions;
   const auto& names = record.attribute_names();
   for (uint32_t column = 0; column < schema.attributes.size(); ++column) {
-    const auto name = std::ranges::find(names, schema.attributes[column].name);
+    auto name = std::ranges::find(names, schema.attributes[column].name);
+    const size_t position = name - names.begin();
+    if (record.model_tag() != schema.model_tag && position < kMaxAttributeColumnCount &&
+        (record.omitted_attribute_mask() >> position & 1) != 0) {
+      name = names.end();
+    }
     if (name == names.end() && write.kind != pb::WRITE_KIND_UPSERT) continue;
     write.columns.push_back(column);
     positions.emplace_back();
-    if (name != names.end()) positions.back() = name - names.begin();
+    if (name != names.end()) positions.back() = position;
   }
   return positions;
-}
-
-void AppendKeyOfType(std::string_view key, KeyType type, std::string& tuples) {
-  if (type == KeyType::kNull || HasType(key, type)) {
-    AppendKey(key, tuples).IgnoreError();
-  } else {
-    AppendKey(ConvertKey(key, type).value_or(""), tuples).IgnoreError();
-  }
 }
 
 }  // namespace
@@ -55,20 +52,31 @@ WriteSchema GetWriteSchema(const pb::VersionManifest& manifest) {
         {column.name(),
          column.keys().empty() ? "" : std::string(GetTypeName(GetColumnType(column)))});
   }
+  schema.space_id = manifest.space_id();
+  schema.has_wide_ids = manifest.codec().id_bits() == 64;
   return schema;
+}
+
+std::optional<std::string> ProjectKey(std::string_view key, KeyType type) {
+  if (type == KeyType::kNull || HasType(key, type)) return std::string(key);
+  absl::StatusOr<std::string> converted_key = ConvertKey(key, type);
+  return converted_key.ok() ? std::optional(*std::move(converted_key)) : std::nullopt;
 }
 
 ProjectedWrite ProjectRecord(const pb::WriteRecord& record, const WriteSchema& schema) {
   ProjectedWrite write = {.revision = record.revision(), .kind = record.kind()};
   if (write.kind == pb::WRITE_KIND_UPSERT &&
-      (record.model_tag() != schema.model_tag || record.dimension() != schema.dimension)) {
+      (record.model_tag() != schema.model_tag || record.space_id() != schema.space_id ||
+       record.dimension() != schema.dimension)) {
     write.kind = pb::WRITE_KIND_UPDATE;
   }
   const std::vector<std::optional<size_t>> positions = MatchColumns(record, schema, write);
   if (write.kind == pb::WRITE_KIND_UPDATE && positions.empty()) return {write.revision};
 
   const bool is_upsert = write.kind == pb::WRITE_KIND_UPSERT;
-  write.has_signed_ids = is_upsert && record.has_signed_ids();
+  write.has_signed_ids =
+      is_upsert && record.has_signed_ids() && !schema.has_wide_ids &&
+      std::ranges::any_of(record.ids(), [](uint64_t id) { return id > INT64_MAX; });
   write.ids.reserve(record.ids_size());
   if (is_upsert) write.vectors.reserve(record.vectors_size());
   std::vector<KeyType> types(write.columns.size());
@@ -88,7 +96,7 @@ ProjectedWrite ProjectRecord(const pb::WriteRecord& record, const WriteSchema& s
     write.ids.push_back(record.ids(static_cast<int>(row)));
     for (size_t i = 0; i < positions.size(); ++i) {
       const std::string_view key = positions[i] ? keys[*positions[i]] : std::string_view();
-      AppendKeyOfType(key, types[i], write.tuples);
+      AppendKey(ProjectKey(key, types[i]).value_or(""), write.tuples).IgnoreError();
     }
   }
   return write;

@@ -16,7 +16,9 @@
 #include "index/attributes/attribute_values.h"
 #include "index/attributes/key_conversion.h"
 #include "index/metric.h"
+#include "index/types.h"
 #include "rpc/write_limits.h"
+#include "util/check_range.h"
 #include "util/hash.h"
 #include "util/name.h"
 #include "util/random_id.h"
@@ -71,11 +73,13 @@ absl::Status CheckIds(const v1::WriteRequest& request) {
   return absl::OkStatus();
 }
 
-absl::Status CheckVectors(const v1::WriteRequest& request, const pb::VersionManifest& manifest) {
-  const size_t dimension = manifest.dimension();
-  if (request.dimension() != dimension) {
-    return FormatError("vectors has dimension %d; the index has dimension %d", request.dimension(),
-                       dimension);
+absl::Status CheckVectors(const v1::WriteRequest& request, const WriteSchema& schema) {
+  const size_t dimension = request.dimension();
+  if (schema.dimension == 0) {
+    RETURN_IF_ERROR(CheckRange("the dimension of vectors", dimension, 1, kMaxDimension));
+  } else if (dimension != schema.dimension) {
+    return FormatError("vectors has dimension %d; the index has dimension %d", dimension,
+                       schema.dimension);
   }
   if (std::cmp_not_equal(request.vectors_size(), request.ids_size() * dimension)) {
     return FormatError("vectors has %d values; expected %d rows of dimension %d",
@@ -84,7 +88,7 @@ absl::Status CheckVectors(const v1::WriteRequest& request, const pb::VersionMani
   std::vector<float> vector(dimension);
   for (int row = 0; row < request.ids_size(); ++row) {
     std::copy_n(request.vectors().data() + row * dimension, dimension, vector.begin());
-    const absl::Status status = CanonicalizeVector(manifest.metric(), vector);
+    const absl::Status status = CanonicalizeVector(schema.metric, vector);
     if (!status.ok()) return FormatError("row %d, vectors: %s", row, status.message());
   }
   return absl::OkStatus();
@@ -93,15 +97,16 @@ absl::Status CheckVectors(const v1::WriteRequest& request, const pb::VersionMani
 // Converts the values of one attribute to keys, row by row.
 class ColumnEncoder {
  public:
-  // `values` has passed CheckAttributeSizes, or is null for an omitted attribute.
-  ColumnEncoder(const pb::AttributeColumn& column, const v1::AttributeValues* values)
+  // `values` has passed CheckAttributeSizes, or is null for an omitted attribute. The `column` of a
+  // pending attribute is empty, and its `type` may be kNull for any.
+  ColumnEncoder(const pb::AttributeColumn& column, KeyType type, const v1::AttributeValues* values)
       : column_(column),
-        type_(GetColumnType(column)),
+        type_(type),
         reader_(values != nullptr ? *values : v1::AttributeValues::default_instance()) {}
 
   absl::Status AppendNextKey(std::string& tuples) {
     ASSIGN_OR_RETURN(std::string key, reader_.ReadNextKey());
-    if (!HasType(key, type_)) {
+    if (type_ != KeyType::kNull && !HasType(key, type_)) {
       ASSIGN_OR_RETURN(key, ConvertKey(key, type_));
     }
     absl::Status status = AppendKey(key, tuples);
@@ -115,7 +120,8 @@ class ColumnEncoder {
     if (!IsNumericType(GetKeyType(key))) return absl::OkStatus();
     // A column that spanned all 64-bit integers would have no code for null.
     const int64_t reserved_value =
-        DecodeIntegerKey(column_.keys(0)) == INT64_MIN ? INT64_MAX : INT64_MIN;
+        !column_.keys().empty() && DecodeIntegerKey(column_.keys(0)) == INT64_MIN ? INT64_MAX
+                                                                                  : INT64_MIN;
     if (DecodeIntegerKey(key) != reserved_value) return absl::OkStatus();
     return FormatError("the value %d is reserved", reserved_value);
   }
@@ -138,26 +144,41 @@ class ColumnEncoder {
   absl::flat_hash_set<std::string> new_strings_;
 };
 
-absl::Status EncodeAttributes(const v1::WriteRequest& request, const AttributeColumns& columns,
-                              pb::WriteRecord& record) {
-  std::vector<const v1::AttributeValues*> values_by_column(columns.size());
-  for (const v1::AttributeValues& values : request.attributes()) {
-    const auto column = std::ranges::find(columns, values.name(), &pb::AttributeColumn::name);
-    if (column == columns.end()) {
-      const auto append_name = [](std::string* text, const auto& other) { *text += other.name(); };
-      return FormatError("the index has no attribute '%.100s'; it has [%s]", values.name(),
-                         absl::StrJoin(columns, ", ", append_name));
+absl::Status EncodeAttributes(const v1::WriteRequest& request, const pb::VersionManifest& manifest,
+                              const WriteSchema* pending_schema, pb::WriteRecord& record) {
+  using Attribute = WriteSchema::Attribute;
+  const AttributeColumns& columns = manifest.codec().attributes();
+  // Those of `columns`, and then the pending ones.
+  std::vector<Attribute> attributes = GetWriteSchema(manifest).attributes;
+  if (pending_schema != nullptr) {
+    for (const Attribute& attribute : pending_schema->attributes) {
+      if (std::ranges::count(attributes, attribute.name, &Attribute::name) > 0) continue;
+      attributes.push_back(attribute);
     }
-    if (std::exchange(values_by_column[column - columns.begin()], &values) != nullptr) {
+  }
+  std::vector<const v1::AttributeValues*> values_by_column(attributes.size());
+  for (const v1::AttributeValues& values : request.attributes()) {
+    const auto attribute = std::ranges::find(attributes, values.name(), &Attribute::name);
+    if (attribute == attributes.end()) {
+      const auto append_name = [](std::string* text, const auto& other) { *text += other.name; };
+      return FormatError("the index has no attribute '%.100s'; it has [%s]", values.name(),
+                         absl::StrJoin(attributes, ", ", append_name));
+    }
+    if (std::exchange(values_by_column[attribute - attributes.begin()], &values) != nullptr) {
       return FormatError("attribute '%s' is repeated", values.name());
     }
     RETURN_IF_ERROR(CheckAttributeSizes(values, request.ids_size()));
   }
   std::vector<ColumnEncoder> encoders;
-  for (int i = 0; i < columns.size(); ++i) {
-    if (values_by_column[i] == nullptr && record.kind() != pb::WRITE_KIND_UPSERT) continue;
-    record.add_attribute_names(columns[i].name());
-    encoders.emplace_back(columns[i], values_by_column[i]);
+  for (int i = 0; std::cmp_less(i, attributes.size()); ++i) {
+    const bool is_pending = i >= columns.size();
+    if (values_by_column[i] == nullptr) {
+      if (record.kind() != pb::WRITE_KIND_UPSERT || is_pending) continue;
+      record.set_omitted_attribute_mask(record.omitted_attribute_mask() | 1U << i);
+    }
+    record.add_attribute_names(attributes[i].name);
+    encoders.emplace_back(is_pending ? pb::AttributeColumn::default_instance() : columns[i],
+                          ParseTypeName(attributes[i].type_name), values_by_column[i]);
   }
   for (int row = 0; row < request.ids_size(); ++row) {
     for (int i = 0; i < record.attribute_names_size(); ++i) {
@@ -202,7 +223,8 @@ uint64_t HashContents(const pb::WriteRecord& record, const v1::WriteRequest& req
 }  // namespace
 
 absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::WriteRequest request,
-                                                      const pb::VersionManifest& manifest) {
+                                                      const pb::VersionManifest& manifest,
+                                                      PendingTarget pending) {
   if (manifest.format_version() < kFirstWritableFormat) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "version %d of index \"%s\" was built by a release without writes; build or rebuild it",
@@ -216,13 +238,16 @@ absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::Wr
   record.set_kind(kind);
   if (kind == pb::WRITE_KIND_UPSERT) {
     RETURN_IF_ERROR(CheckIdType(request, manifest));
-    RETURN_IF_ERROR(CheckVectors(request, manifest));
-    record.set_model_tag(manifest.model_tag());
+    const WriteSchema schema =
+        pending.receives_vectors ? *pending.schema : GetWriteSchema(manifest);
+    RETURN_IF_ERROR(CheckVectors(request, schema));
+    record.set_model_tag(schema.model_tag);
+    record.set_space_id(schema.space_id);
     record.set_dimension(request.dimension());
-    record.set_has_signed_ids(request.has_signed_ids());
+    record.set_has_signed_ids(request.has_signed_ids() && manifest.has_signed_ids());
     record.mutable_vectors()->Swap(request.mutable_vectors());
   }
-  RETURN_IF_ERROR(EncodeAttributes(request, manifest.codec().attributes(), record));
+  RETURN_IF_ERROR(EncodeAttributes(request, manifest, pending.schema, record));
   result.set_index(request.index());
   result.set_version(manifest.version());
   // The node and the leader may themselves repeat a call, so each needs an id.

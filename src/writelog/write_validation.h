@@ -5,12 +5,14 @@
 #include "flashvec/internal/log_service.pb.h"
 #include "flashvec/internal/manifest.pb.h"
 #include "flashvec/v1/write_service.pb.h"
+#include "writelog/pending_schemas.h"
 
 namespace flashvec {
 
 // Converts a call of v1.WriteService that has reached the version of `manifest`. Returns
 // INVALID_ARGUMENT, naming the row and the field, for anything that a build would refuse.
 absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::WriteRequest request,
-                                                      const pb::VersionManifest& manifest);
+                                                      const pb::VersionManifest& manifest,
+                                                      PendingTarget pending = {});
 
 }  // namespace flashvec

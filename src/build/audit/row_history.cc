@@ -1,8 +1,7 @@
 #include "build/audit/row_history.h"
 
 #include <algorithm>
-
-#include <absl/log/check.h>
+#include <utility>
 
 #include "index/attributes/attribute_tuple.h"
 
@@ -51,22 +50,22 @@ void RowHistory::AppendStates(RowState state, std::span<const float> vector,
   });
   for (const Change& change : std::span(first_change, changes.end())) {
     append_state(change.write->revision());
-    if (change.write->removes_rows()) return;
+    RowChange row{.kind = pb::WRITE_KIND_UPSERT, .tuple = std::move(state.attribute_tuple)};
+    ApplyChange(DecodeChange(change), row);
+    if (row.kind != pb::WRITE_KIND_UPSERT) return;
     state.first_revision = change.write->revision();
-    state.attribute_tuple = ApplyUpdate(change, state.attribute_tuple);
+    state.attribute_tuple = std::move(row.tuple);
   }
   append_state(UINT64_MAX);
 }
 
-std::string RowHistory::ApplyUpdate(const Change& change, std::string_view tuple) const {
+RowChange RowHistory::DecodeChange(const Change& change) const {
+  // An upsert ends the earlier row. Its own row begins with another RowState.
+  RowChange result{change.write->removes_rows() ? pb::WRITE_KIND_DELETE : pb::WRITE_KIND_UPDATE};
+  for (const uint32_t column : change.write->columns()) result.column_mask |= 1U << column;
   std::string_view keys = change.keys;
-  std::string updated_tuple;
-  for (uint32_t column = 0; column < column_count_; ++column) {
-    std::string_view key = ConsumeKey(tuple);
-    if (std::ranges::binary_search(change.write->columns(), column)) key = ConsumeKey(keys);
-    CHECK_OK(AppendKey(key, updated_tuple));
-  }
-  return updated_tuple;
+  result.tuple = ConsumeSetKeys(result.column_mask, column_count_, keys);
+  return result;
 }
 
 }  // namespace flashvec

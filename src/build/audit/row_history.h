@@ -13,7 +13,7 @@
 
 #include "dataset/vector_reader.h"
 #include "flashvec/internal/audit_service.pb.h"
-#include "writelog/write_record.h"
+#include "writelog/row_change.h"
 
 namespace flashvec {
 
@@ -54,7 +54,7 @@ class RowHistory {
     std::string_view keys;
   };
 
-  std::string ApplyUpdate(const Change& change, std::string_view tuple) const;
+  RowChange DecodeChange(const Change& change) const;
 
   const uint32_t column_count_;
   // Ascending.

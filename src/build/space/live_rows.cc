@@ -12,7 +12,7 @@
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
-#include "writelog/write_record.h"
+#include "writelog/row_change.h"
 
 namespace flashvec {
 namespace {
@@ -53,30 +53,26 @@ absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionM
   }
   if (revision <= manifest.base_revision()) return rows;
 
-  // Empty for an absent row.
-  absl::flat_hash_map<uint64_t, std::vector<float>> vectors;
+  absl::flat_hash_map<uint64_t, RowChange> sampled_rows;
   std::vector<uint64_t> ids(sample.ids().begin(), sample.ids().end());
   for (size_t row = 0; row < ids.size(); ++row) {
     const std::span<const float> vector = ViewRows(sample).row(row);
-    vectors[ids[row]].assign(vector.begin(), vector.end());
+    sampled_rows[ids[row]].vector.assign(vector.begin(), vector.end());
   }
   for (const uint64_t id : added_ids) {
-    if (manifest.has_row_sample() && vectors.try_emplace(id).second) ids.push_back(id);
+    if (manifest.has_row_sample() && sampled_rows.try_emplace(id).second) ids.push_back(id);
   }
   WrittenIdStates states;
-  const WriteSchema schema = GetWriteSchema(manifest);
-  const auto apply_record = [&](const pb::WriteRecord& record) -> absl::Status {
-    const ProjectedWrite write = ProjectRecord(record, schema);
-    if (write.kind == pb::WRITE_KIND_UPDATE) return absl::OkStatus();
-    const size_t dimension = write.kind == pb::WRITE_KIND_UPSERT ? schema.dimension : 0;
-    for (size_t row = 0; row < write.ids.size(); ++row) {
-      states[write.ids[row]] = dimension > 0;
-      const auto entry = vectors.find(write.ids[row]);
-      if (entry == vectors.end()) continue;
-      const auto vector = std::span(write.vectors).subspan(row * dimension, dimension);
-      entry->second.assign(vector.begin(), vector.end());
-      if (dimension > 0) RETURN_IF_ERROR(CanonicalizeVector(manifest.metric(), entry->second));
-    }
+  WriteSchema schema = GetWriteSchema(manifest);
+  schema.attributes.clear();
+  const auto apply_change = [&](uint64_t id, const RowChange& change) {
+    states[id] = change.kind == pb::WRITE_KIND_UPSERT;
+    const auto row = sampled_rows.find(id);
+    if (row != sampled_rows.end()) ApplyChange(change, row->second);
+  };
+  const auto apply_record = [&](const pb::WriteRecord& record) {
+    // Without attributes, an update has no ids.
+    ForEachRowChange(ProjectRecord(record, schema), /*column_count=*/0, apply_change);
     return absl::OkStatus();
   };
   const absl::Status status =
@@ -87,7 +83,10 @@ absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionM
   sample.clear_ids();
   sample.clear_values();
   for (const uint64_t id : ids) {
-    const std::vector<float>& vector = vectors[id];
+    std::vector<float>& vector = sampled_rows[id].vector;
+    if (sampled_rows[id].kind == pb::WRITE_KIND_UPSERT) {
+      RETURN_IF_ERROR(CanonicalizeVector(manifest.metric(), vector));
+    }
     if (!vector.empty()) sample.add_ids(id);
     sample.mutable_values()->Add(vector.begin(), vector.end());
   }

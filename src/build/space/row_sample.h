@@ -6,12 +6,21 @@
 
 #include "flashvec/internal/manifest.pb.h"
 #include "index/metric.h"
+#include "util/hash.h"
 #include "util/matrix.h"
 
 namespace flashvec {
 
 // The expected number of rows in the pb::RowSample of a larger input.
 inline constexpr size_t kRowSampleSize = 1024;
+// The distributions of smaller samples are not compared.
+inline constexpr size_t kMinDistributionRowCount = 128;
+
+// An id in the sample of a larger input is also in that of a smaller one.
+inline bool IsInRowSample(uint64_t id, uint64_t vector_count) {
+  constexpr uint64_t kSeed = 13;
+  return CombineHashes(kSeed, id) / kRowSampleSize <= UINT64_MAX / vector_count;
+}
 
 // `sample` must outlive the view.
 inline MatrixView ViewRows(const pb::RowSample& sample) {

@@ -25,7 +25,6 @@ constexpr size_t kMinSharedIdCount = 16;
 constexpr size_t kMaxSharedIdCount = 256;
 // At this displacement, a query of one version keeps about half of its neighbors in the other.
 constexpr double kMaxDisplacement = 0.3;
-constexpr size_t kMinDistributionRowCount = 128;
 // Two samples of one distribution have an overlap of 1.
 constexpr double kMinOverlap = 0.3;
 constexpr size_t kSearchedRowCount = 64;

@@ -11,6 +11,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "build/stages/attributes.h"
 #include "build/stages/stage_products.h"
 #include "index/attributes/attribute_dictionary.h"
 #include "index/attributes/value_frequencies.h"
@@ -109,6 +110,11 @@ absl::Status ChooseValueLists(const pb::BuildSpec& spec,
     column.set_is_selective(true);
     column.set_lists_per_band(1);
     if (!IsListColumn(column) || EstimateValueListCopies(column) < affordable_copies) continue;
+    if (MayHaveWrittenValues(spec)) {
+      column.clear_is_selective();
+      column.clear_lists_per_band();
+      continue;
+    }
     return absl::InvalidArgumentError(absl::StrFormat(
         "selective_attribute '%s' has %.1f elements in each row, too many for the flash budget",
         column.name(), ValueFrequencies(column).GetEntriesPerRow()));
@@ -148,6 +154,18 @@ absl::Status ChooseValueLists(const pb::BuildSpec& spec,
     RaiseValueListPrecision(kAddedBitsPerDimension, codec);
   }
   return absl::OkStatus();
+}
+
+void AddSelectiveAttributeWarning(const pb::BuildSpec& spec, const pb::Codec& codec,
+                                  std::vector<std::string>& warnings) {
+  const std::string& name = spec.input_options().selective_attribute();
+  if (name.empty() || std::ranges::any_of(codec.attributes(), &pb::AttributeColumn::is_selective)) {
+    return;
+  }
+  warnings.push_back(absl::StrFormat(
+      "selective_attribute '%s' has too many elements in each row for the flash budget, so the "
+      "version treats it as an ordinary attribute",
+      name));
 }
 
 }  // namespace flashvec

@@ -1,6 +1,9 @@
 // Chooses the attributes that get value lists; see journal/access-paths.md.
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
@@ -16,5 +19,9 @@ namespace flashvec {
 absl::Status ChooseValueLists(const pb::BuildSpec& spec,
                               absl::FunctionRef<void(pb::Codec&)> choose_precise_lists,
                               pb::Codec& codec);
+
+// Reports that ChooseValueLists has ignored the selective attribute, as it may for written values.
+void AddSelectiveAttributeWarning(const pb::BuildSpec& spec, const pb::Codec& codec,
+                                  std::vector<std::string>& warnings);
 
 }  // namespace flashvec

@@ -6,8 +6,8 @@
 
 #include <absl/strings/str_format.h>
 
+#include "build/stages/attribute_types.h"
 #include "build/stages/input_attributes.h"
-#include "build/stages/merge_writes.h"
 #include "build/task/task_limits.h"
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/group_summary.h"
@@ -39,9 +39,17 @@ void SetQuantiles(std::span<const uint64_t> codes, AttributeColumns& columns) {
   }
 }
 
-// The limits of attributes apply only to files, because an acknowledged write cannot be refused.
-bool MayHaveWrittenValues(const pb::BuildSpec& spec) {
-  return spec.has_base_manifest() || spec.has_rebuilt_manifest() || MergesWrites(spec);
+// Returns some value of `type`.
+std::string MakeKeyOfType(KeyType type) {
+  if (IsListType(type)) {
+    const std::string element =
+        MakeKeyOfType(type == KeyType::kStringList ? KeyType::kString : KeyType::kInteger);
+    return MakeListKey({&element, 1}).value_or("");
+  }
+  if (type == KeyType::kBoolean) return MakeBooleanKey(false);
+  if (type == KeyType::kString) return MakeStringKey("");
+  if (type == KeyType::kFloat) return MakeFloatKey(0);
+  return type == KeyType::kNull ? "" : MakeIntegerKey(0, type);
 }
 
 }  // namespace
@@ -70,20 +78,32 @@ absl::Status AttributeCollector::WriteKeys(TaskContext& context) const {
 
 absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskContext& context,
                                                                   const VectorRecords& sample) {
-  const auto import_keys = [this](const pb::Blob& blob, const std::string& bytes) {
+  const auto import_keys = [&](const pb::Blob& blob, const std::string& bytes) {
     pb::AttributeColumn exported;
     RETURN_IF_ERROR(ParseTaskMessage(bytes, exported));
     if (blob.key() >= builders_.size()) return MakeMalformedRecordError("unknown attribute column");
-    return builders_[blob.key()].ImportKeys(exported);
+    RETURN_IF_ERROR(builders_[blob.key()].ImportKeys(exported));
+    // A compaction that fails would stop all writes, so it may exceed the limit.
+    if (context.spec().has_rebuilt_manifest()) return absl::OkStatus();
+    uint64_t dictionary_bytes = 0;
+    for (const DictionaryBuilder& builder : builders_) dictionary_bytes += builder.string_bytes();
+    // So may an export of the values that the served version has.
+    if (dictionary_bytes <= context.spec().served_manifest().size()) return absl::OkStatus();
+    return RequireWorkerMemory(context.spec(), /*thread_count=*/1,
+                               kDictionaryCopyCount * dictionary_bytes,
+                               "the distinct values of --attribute-columns");
   };
   RETURN_IF_ERROR(context.ReadBlobs(context.blobs().Find(pb::BLOB_ATTRIBUTE_KEYS), import_keys));
   AttributeColumns columns;
   ASSIGN_OR_RETURN(const auto declared_types, ParseAttributeTypes(context.spec().input_options()));
-  uint64_t dictionary_bytes = 0;
   for (DictionaryBuilder& builder : builders_) {
     // A column keeps its type if writes have removed all of its values.
     if (columns.size() < context.layout().attribute_type_keys_size()) {
       RETURN_IF_ERROR(builder.AddTypeKey(context.layout().attribute_type_keys(columns.size())));
+    }
+    if (!builder.HasValues()) {
+      ASSIGN_OR_RETURN(auto types, ReadExpectedAttributeTypes(context.spec(), context.store()));
+      RETURN_IF_ERROR(builder.AddTypeKey(MakeKeyOfType(types[builder.name()])));
     }
     pb::AttributeColumn& column = *columns.Add();
     ASSIGN_OR_RETURN(column, builder.BuildColumn());
@@ -93,11 +113,7 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
           "attribute '%s' has %s values that do not convert to the type %s of --attribute-types",
           column.name(), GetTypeName(GetColumnType(column)), GetTypeName(type->second)));
     }
-    dictionary_bytes += column.ByteSizeLong();
   }
-  RETURN_IF_ERROR(RequireWorkerMemory(context.spec(), /*thread_count=*/1,
-                                      kDictionaryCopyCount * dictionary_bytes,
-                                      "the distinct values of --attribute-columns"));
   SetQuantiles(EncodeAttributes(columns, context.GetVectorFormat(), sample), columns);
   return columns;
 }

@@ -17,6 +17,12 @@
 
 namespace flashvec {
 
+// The limits of attributes do not apply to such a build, because an acknowledged write cannot be
+// refused. Any export of an index with writes may have them.
+inline bool MayHaveWrittenValues(const pb::BuildSpec& spec) {
+  return spec.has_base_manifest() || spec.has_rebuilt_manifest() || spec.base_revision() > 0;
+}
+
 // The distinct values of each attribute of a build.
 class AttributeCollector {
  public:

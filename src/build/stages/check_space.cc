@@ -56,6 +56,8 @@ absl::StatusOr<bool> CompareWithServedVersion(TaskContext& context, pb::RowSampl
     context.summary().set_space_version(served.space_version());
   } else if (spec.requires_served_space()) {
     return MakeSpaceChangeError(served.version(), evidence);
+  } else if (served.model_tag() == spec.model_tag()) {
+    context.summary().mutable_layout()->set_space_id(spec.version());
   }
   if (spec.requires_served_schema()) RETURN_IF_ERROR(CheckScannedSchema(context, served));
   absl::StatusOr<pb::RowSample> served_sample = ReadRowSample(context, served);

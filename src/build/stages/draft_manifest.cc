@@ -173,6 +173,16 @@ absl::Status SetRowSample(BuildHistory& history, pb::VersionManifest& manifest) 
   RETURN_IF_ERROR(reader.Read(row_sample).status());
   *manifest.mutable_row_sample() = reader.GetObjectRef(row_sample);
   manifest.set_space_version(space->summaries[0].space_version());
+  if (!history.spec().has_rebuilt_manifest()) {
+    manifest.set_space_id(space->summaries[0].layout().space_id());
+    manifest.set_export_revision(history.spec().input_revision());
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const auto base,
+                   ReadManifest(history.store(), history.spec().rebuilt_manifest()));
+  manifest.set_space_id(base.space_id());
+  manifest.set_export_revision(base.has_export_revision() ? base.export_revision()
+                                                          : base.base_revision());
   return absl::OkStatus();
 }
 

@@ -1,29 +1,27 @@
 #include "build/stages/merge_writes.h"
 
 #include <algorithm>
-#include <cmath>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/space/export_space.h"
+#include "build/space/row_sample.h"
+#include "build/stages/routed_writes.h"
 #include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
 #include "build/task/shuffle.h"
 #include "build/task/stored_rows.h"
 #include "build/task/task_limits.h"
 #include "build/verification/multiset_digest.h"
-#include "build/writes/write_overlay.h"
 #include "build/writes/written_ids.h"
-#include "index/attributes/key_conversion.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
-#include "writelog/log_reader.h"
 #include "writelog/stored_log.h"
 
 namespace flashvec {
@@ -31,32 +29,13 @@ namespace {
 
 constexpr uint64_t kBucketSeed = 14;
 constexpr uint64_t kLogBytesPerTask = 16 * kMebibyte;
-// A write takes about this much in a merge task, besides its values. A delete has 8 bytes in the
-// log, so a bucket then fills about a fifth of the worker memory.
-constexpr uint64_t kLoadedWriteBytes = 200;
+// A delete has 8 bytes in the log, so a bucket then fills about a fifth of the worker memory.
 constexpr uint64_t kWorkerBytesPerLogByte = 128;
 // Bounds the requests of a task if the segments are small.
 constexpr size_t kSegmentsPerTask = 1000;
 // A bucket has the rows of several route tasks, which makes its segments larger.
 constexpr uint64_t kRouteTasksPerBucket = 4;
 constexpr uint64_t kMaxRowsPerBucket = 1'000'000;
-
-bool CanRepresent(ElementType type, float value) {
-  constexpr float kMaxFloat16 = 65'504;
-  // The digest of a row depends on the sign of a zero.
-  const bool is_integer = value == std::trunc(value) && (value != 0 || !std::signbit(value));
-  switch (type) {
-    case ElementType::kUint8:
-      return value >= 0 && value <= UINT8_MAX && is_integer;
-    case ElementType::kInt8:
-      return value >= INT8_MIN && value <= INT8_MAX && is_integer;
-    case ElementType::kFloat16:
-      return std::abs(value) <= kMaxFloat16 &&
-             static_cast<float>(static_cast<_Float16>(value)) == value;
-    default:
-      return true;
-  }
-}
 
 // Keeps the key whose type represents both, as DictionaryBuilder does.
 void MergeTypeKey(std::string_view key, std::string& type_key) {
@@ -69,100 +48,6 @@ void CollectTypeKeys(std::string_view tuple,
     const std::string_view key = ConsumeKey(tuple);
     MergeTypeKey(key, type_key);
   }
-}
-
-// The rule of ProjectRecord for a value of another type, which is only known after route-writes.
-// Also returns the mask of the cleared columns.
-std::pair<std::string, uint32_t> ClearKeysOfOtherTypes(std::string_view tuple,
-                                                       const pb::BuildLayout& layout) {
-  std::string result;
-  uint32_t cleared_mask = 0;
-  for (int column = 0; column < layout.attribute_type_keys_size(); ++column) {
-    const KeyType type = GetKeyType(layout.attribute_type_keys(column));
-    const std::string_view key = ConsumeKey(tuple);
-    absl::StatusOr<std::string> converted_key = ConvertKey(key, type);
-    if (!converted_key.ok() && IsSubtype(type, GetKeyType(key))) converted_key = std::string(key);
-    AppendKey(converted_key.value_or(""), result).IgnoreError();
-    if (!converted_key.ok()) cleared_mask |= 1U << column;
-  }
-  return {result, cleared_mask};
-}
-
-// A BLOB_ROUTED_WRITES payload has the varints of the revision, the kind and the column mask, the
-// tuple, and the id with any float32 components.
-VectorFormat GetWriteFormat(pb::WriteKind kind, size_t dimension) {
-  return {kL2, kind == pb::WRITE_KIND_UPSERT ? dimension : 0, ElementType::kFloat32};
-}
-
-void EncodeWrite(uint64_t revision, const RowWrite& write, std::string& payload) {
-  payload.clear();
-  AppendVarint(revision, payload);
-  AppendVarint(write.kind, payload);
-  AppendVarint(write.column_mask, payload);
-  payload += write.tuple;
-  GetWriteFormat(write.kind, write.vector.size()).Append(write.id, write.vector, payload);
-}
-
-// An export may be newer than `record`, an upsert, and have a vector or attributes that it lacks.
-// The replay keeps those: it sets only what `record` contains, and cancels an earlier delete.
-absl::Status ReplayUpsertOnExport(const pb::WriteRecord& record, const WriteSchema& schema,
-                                  const ProjectedWrite& write,
-                                  absl::FunctionRef<absl::Status(const RowWrite&)> consume) {
-  if (write.kind != pb::WRITE_KIND_UPSERT) {
-    const ProjectedWrite live_ids{.ids = {record.ids().begin(), record.ids().end()}};
-    RETURN_IF_ERROR(ForEachRowWrite(live_ids, schema.attributes.size(), consume));
-  }
-  uint32_t column_mask = 0;
-  for (const uint32_t column : write.columns) {
-    if (std::ranges::count(record.attribute_names(), schema.attributes[column].name) > 0) {
-      column_mask |= 1U << column;
-    }
-  }
-  return ForEachRowWrite(write, schema.attributes.size(), [&](RowWrite row_write) {
-    row_write.column_mask = column_mask;
-    return consume(row_write);
-  });
-}
-
-absl::StatusOr<WriteOverlay> ReadBucketWrites(TaskContext& context, uint32_t bucket) {
-  const pb::BuildLayout& layout = context.layout();
-  const BlobSpan segments = context.blobs().Find(pb::BLOB_ROUTED_WRITES, bucket);
-  const uint64_t write_count = SumRecordCounts(segments);
-  RETURN_IF_ERROR(RequireWorkerMemory(context.spec(), /*thread_count=*/1,
-                                      2 * SumBlobBytes(segments) + kLoadedWriteBytes * write_count,
-                                      absl::StrCat(write_count, " writes")));
-  std::vector<std::pair<uint64_t, std::string>> payloads_by_revision;
-  RETURN_IF_ERROR(context.ReadRecords(segments, [&](Record record) {
-    AddToDigest(HashBytes(record.payload), *context.summary().mutable_received_row_digest());
-    ASSIGN_OR_RETURN(const uint64_t revision, ConsumeVarint(record.payload));
-    payloads_by_revision.emplace_back(revision, record.payload);
-    return absl::OkStatus();
-  }));
-  std::ranges::sort(payloads_by_revision);
-
-  WriteOverlay overlay(layout.dimension());
-  std::vector<float> vector(layout.dimension());
-  for (const auto& [revision, bytes] : payloads_by_revision) {
-    std::string_view payload = bytes;
-    ASSIGN_OR_RETURN(const uint64_t kind, ConsumeVarint(payload));
-    RowWrite write{static_cast<pb::WriteKind>(kind)};
-    ASSIGN_OR_RETURN(write.column_mask, ConsumeVarint(payload));
-    ASSIGN_OR_RETURN(write.tuple,
-                     ConsumeAttributeTuple(layout.attribute_type_keys_size(), payload));
-    const auto [tuple, cleared_mask] = ClearKeysOfOtherTypes(write.tuple, layout);
-    write.tuple = tuple;
-    // An export that changes the type of an attribute keeps its own values.
-    if (!context.spec().has_rebuilt_manifest()) write.column_mask &= ~cleared_mask;
-    if (write.kind == pb::WRITE_KIND_UPSERT) {
-      ASSIGN_OR_RETURN(write.id,
-                       GetWriteFormat(write.kind, vector.size()).Consume(payload, vector));
-      write.vector = vector;
-    } else {
-      ASSIGN_OR_RETURN(write.id, ConsumeValue<uint64_t>(payload));
-    }
-    overlay.AddWrite(write);
-  }
-  return overlay;
 }
 
 absl::Status WriteLiveRows(const VectorBatch& rows, uint32_t bucket, ShuffleWriter& writer,
@@ -178,6 +63,21 @@ absl::Status WriteLiveRows(const VectorBatch& rows, uint32_t bucket, ShuffleWrit
     format.Append(rows.ids[row], rows.vectors.row(row), payload);
     if (!rows.attribute_tuples.empty()) payload += rows.attribute_tuples[row];
     RETURN_IF_ERROR(writer.Add(bucket, payload));
+  }
+  return absl::OkStatus();
+}
+
+// Adds those of the input's `rows` that ChooseSpaceId compares.
+absl::Status SampleExportRows(const TaskContext& context, const VectorBatch& rows,
+                              const WriteOverlay& overlay, ShuffleWriter& sample) {
+  if (!context.spec().has_served_manifest()) return absl::OkStatus();
+  for (size_t row = 0; row < rows.ids.size(); ++row) {
+    const uint64_t id = rows.ids[row];
+    if (!IsInRowSample(id, context.layout().vector_count())) continue;
+    std::string payload;
+    context.GetVectorFormat().Append(id, rows.vectors.row(row), payload);
+    RETURN_IF_ERROR(
+        sample.Add(overlay.IsHidden(id) ? kHiddenSampleKey : kRetainedSampleKey, payload));
   }
   return absl::OkStatus();
 }
@@ -215,18 +115,20 @@ absl::Status MergeBucket(TaskContext& context, uint32_t bucket,
                          std::span<const uint64_t> base_written_ids) {
   ASSIGN_OR_RETURN(WriteOverlay overlay, ReadBucketWrites(context, bucket));
   ShuffleWriter retained_rows(context, pb::BLOB_RETAINED_ROWS);
+  ShuffleWriter sample(context, pb::BLOB_SAMPLED_ROWS);
   InputRowById input_row_by_id;
   const auto merge_segment = [&](const pb::Blob&, const std::string& segment) {
     ASSIGN_OR_RETURN(VectorBatch rows, DecodeRoutedRows(context, segment, input_row_by_id));
     AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_received_row_digest(),
                     rows.attribute_tuples);
-    overlay.InheritUnsetAttributes(rows);
+    RETURN_IF_ERROR(SampleExportRows(context, rows, overlay, sample));
     overlay.ApplyTo(rows);
     return WriteLiveRows(rows, bucket, retained_rows, context);
   };
   RETURN_IF_ERROR(
       context.ReadBlobs(context.blobs().Find(pb::BLOB_ROUTED_ROWS, bucket), merge_segment));
   RETURN_IF_ERROR(retained_rows.Flush());
+  RETURN_IF_ERROR(sample.Flush());
   std::vector<uint64_t> written_ids = overlay.GetUpsertedIds();
   for (const uint64_t id : base_written_ids) {
     if (input_row_by_id.contains(id) && !overlay.IsHidden(id)) written_ids.push_back(id);
@@ -338,41 +240,6 @@ absl::Status RunRouteRowsTask(TaskContext& context) {
   return writer.Flush();
 }
 
-absl::Status RunRouteWritesTask(TaskContext& context) {
-  const pb::BuildSpec& spec = context.spec();
-  const pb::BuildLayout& layout = context.layout();
-  pb::TaskSummary& summary = context.summary();
-  *summary.mutable_layout() = layout;
-  WriteSchema schema{spec.model_tag(), spec.metric(), layout.dimension()};
-  for (const std::string& name : spec.input_options().attribute_columns()) {
-    schema.attributes.push_back({name});
-  }
-  const auto fits_element_type = [&](float value) {
-    return CanRepresent(static_cast<ElementType>(layout.element_type()), value);
-  };
-  ShuffleWriter writer(context, pb::BLOB_ROUTED_WRITES);
-  std::string payload;
-  const auto route_record = [&](const pb::WriteRecord& record) {
-    RETURN_IF_ERROR(context.CheckCancelled());
-    const ProjectedWrite write = ProjectRecord(record, schema);
-    summary.set_has_signed_writes(summary.has_signed_writes() || write.has_signed_ids);
-    if (!std::ranges::all_of(write.vectors, fits_element_type)) {
-      summary.mutable_layout()->set_element_type(static_cast<uint32_t>(ElementType::kFloat32));
-    }
-    const auto route_write = [&](const RowWrite& row_write) {
-      EncodeWrite(write.revision, row_write, payload);
-      AddToDigest(HashBytes(payload), *summary.mutable_sent_row_digest());
-      return writer.Add(GetMergeBucket(row_write.id, layout.merge_bucket_count()), payload);
-    };
-    return record.kind() == pb::WRITE_KIND_UPSERT && !spec.has_rebuilt_manifest()
-               ? ReplayUpsertOnExport(record, schema, write, route_write)
-               : ForEachRowWrite(write, schema.attributes.size(), route_write);
-  };
-  RETURN_IF_ERROR(ReadLogRecords(context.store(), spec.index(), spec.input_revision(),
-                                 spec.base_revision(), route_record));
-  return writer.Flush();
-}
-
 absl::StatusOr<StagePlan> PlanMergeWritesStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* route, history.GetOutput(pb::STAGE_ROUTE_WRITES));
   ASSIGN_OR_RETURN(const pb::Blob input_blob, GetSnapshotBlob(history));
@@ -380,7 +247,7 @@ absl::StatusOr<StagePlan> PlanMergeWritesStage(BuildHistory& history) {
   pb::Snapshot merged = DescribeStoredRows(input, /*segments=*/{}, history.reader());
   pb::BuildLayout layout = history.layout();
   IdRange id_range;
-  bool has_signed_ids = input.has_signed_ids();
+  bool has_signed_writes = false;
   for (const pb::TaskSummary& summary : route->summaries) {
     const auto& type_keys = summary.layout().attribute_type_keys();
     RETURN_IF_ERROR(
@@ -392,10 +259,11 @@ absl::StatusOr<StagePlan> PlanMergeWritesStage(BuildHistory& history) {
       merged.set_element_type(static_cast<uint32_t>(ElementType::kFloat32));
     }
     id_range.AddRange({summary.min_id(), summary.max_id()});
-    has_signed_ids |= summary.has_signed_writes() || summary.min_id() < 0;
+    has_signed_writes |= summary.has_signed_writes();
   }
   RETURN_IF_ERROR(id_range.CheckFitsOneType());
-  merged.set_has_signed_ids(has_signed_ids);
+  merged.set_has_signed_ids(input.has_signed_ids() || id_range.min_id < 0 ||
+                            (has_signed_writes && id_range.max_id <= INT64_MAX));
 
   StageBuilder stage(history, pb::STAGE_MERGE_WRITES);
   stage.AddKeyedTasks(pb::TASK_MERGE_WRITES, layout.merge_bucket_count(), [&](pb::TaskInput& task) {
@@ -451,6 +319,7 @@ absl::StatusOr<StagePlan> PlanPinMergedRowsStage(BuildHistory& history, pb::Task
   task.mutable_snapshot()->clear_files();
   ASSIGN_OR_RETURN(const StageOutput* merge, history.GetOutput(pb::STAGE_MERGE_WRITES));
   *task.mutable_layout() = merge->summaries[0].layout();
+  AddBlobs(merge->blobs.Find(pb::BLOB_SAMPLED_ROWS), task);
   StagePlan plan = stage.Finish();
   plan.warnings.assign(pin->summaries[0].warnings().begin(), pin->summaries[0].warnings().end());
   return plan;

@@ -3,7 +3,8 @@
 //   pin           Also cuts that part of the log into ranges.
 //   route-writes  Sends each input row and each write to the bucket of its id.
 //   merge-writes  Stores the live rows of each bucket.
-//   pin           Again, with those rows as the input of the remaining stages.
+//   pin           Again, with those rows as the input of the remaining stages; but see
+//                 src/build/space/export_space.h.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +28,6 @@ absl::Status PinLogRanges(TaskContext& context);
 
 absl::StatusOr<StagePlan> PlanRouteWritesStage(BuildHistory& history);
 absl::Status RunRouteRowsTask(TaskContext& context);
-absl::Status RunRouteWritesTask(TaskContext& context);
 
 absl::StatusOr<StagePlan> PlanMergeWritesStage(BuildHistory& history);
 absl::Status RunMergeWritesTask(TaskContext& context);

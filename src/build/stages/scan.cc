@@ -8,6 +8,7 @@
 #include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/space/export_space.h"
 #include "build/space/live_rows.h"
 #include "build/space/row_sample.h"
 #include "build/space/space_change.h"
@@ -33,7 +34,6 @@ namespace {
 // Seeds of the independent hashes of an id.
 constexpr uint64_t kSampleSeed = 11;
 constexpr uint64_t kBucketSeed = 12;
-constexpr uint64_t kRowSampleSeed = 13;
 
 absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
                                               pb::BuildLayout& layout) {
@@ -61,11 +61,6 @@ absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectS
 // their division into files.
 bool IsSampled(uint64_t id, uint64_t sample_count, uint64_t vector_count) {
   return CombineHashes(kSampleSeed, id) % vector_count < sample_count;
-}
-
-// Unlike with IsSampled, an id in the sample of a larger input is also in that of a smaller one.
-bool IsInRowSample(uint64_t id, uint64_t vector_count) {
-  return CombineHashes(kRowSampleSeed, id) / kRowSampleSize <= UINT64_MAX / vector_count;
 }
 
 uint32_t GetBucket(uint64_t id, uint32_t bucket_count) {
@@ -148,9 +143,10 @@ class RowScanner {
 };
 
 // Sets the fields of `layout` that do not follow from the result.
-absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, pb::BuildLayout& layout) {
+absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, bool pins_merged_rows,
+                                     pb::BuildLayout& layout) {
   const pb::BuildSpec& spec = context.spec();
-  if (context.input().has_snapshot()) {
+  if (pins_merged_rows) {
     layout.set_merge_bucket_count(context.layout().merge_bucket_count());
     *layout.mutable_attribute_type_keys() = context.layout().attribute_type_keys();
     return context.input().snapshot();
@@ -191,12 +187,16 @@ absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history) {
 absl::Status RunPinTask(TaskContext& context) {
   const pb::BuildSpec& spec = context.spec();
   pb::BuildLayout& layout = *context.summary().mutable_layout();
-  ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinRows(context, layout));
+  ASSIGN_OR_RETURN(const uint64_t space_id, ChooseSpaceId(context));
+  layout.set_space_id(space_id);
+  const bool pins_merged_rows =
+      context.input().has_snapshot() && space_id == context.layout().space_id();
+  ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinRows(context, pins_merged_rows, layout));
   RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SNAPSHOT, 0, snapshot));
   // Only the input of a merge can be empty, and a layout cannot.
   snapshot.set_vector_count(std::max<uint64_t>(snapshot.vector_count(), 1));
   layout.MergeFrom(ChooseBuildLayout(spec, snapshot));
-  if (MergesWrites(spec) && !context.input().has_snapshot()) return PinLogRanges(context);
+  if (MergesWrites(spec) && !pins_merged_rows) return PinLogRanges(context);
 
   // The publication compares with the version that is served then.
   absl::StatusOr<uint64_t> min_count = ComputeMinRowCount(context);

@@ -11,6 +11,7 @@
 
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/stages/access_paths.h"
 #include "build/stages/draft_manifest.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
@@ -303,6 +304,7 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
   if (!history.spec().has_base_manifest()) RETURN_IF_ERROR(AddRemainingVerifyTasks(history, stage));
   StagePlan plan = stage.Finish();
   AddFlashBudgetWarning(history.spec(), lists, plan.warnings);
+  AddSelectiveAttributeWarning(history.spec(), lists.codec(), plan.warnings);
   return plan;
 }
 

@@ -71,13 +71,14 @@ absl::StatusOr<Matrix> ReadFittedQueries(const TaskContext& context) {
   return Matrix(rows.SliceRows(0, rows.row_count() / 3));
 }
 
-absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& records) {
+absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& records,
+                               uint32_t list_bytes) {
   const MatrixView sample = records.vectors;
   const pb::BuildSpec& spec = context.spec();
   CodecOptions options{.metric = spec.metric(),
                        .encoding = spec.encoding(),
                        .max_id = context.input().max_id(),
-                       .list_bytes = spec.list_bytes()};
+                       .list_bytes = list_bytes};
   options.raw_type = GetRawType(context);
   ASSIGN_OR_RETURN(options.attributes, AttributeCollector(spec).BuildColumns(context, records));
   ASSIGN_OR_RETURN(const Matrix queries, ReadFittedQueries(context));
@@ -147,9 +148,18 @@ absl::StatusOr<StagePlan> PlanRaisePrecisionStage(BuildHistory& history) {
 
 absl::Status RunTrainCodecTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
-  ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample));
-  pb::Codec proto = codec.ToProto();
-  RETURN_IF_ERROR(CheckDistanceResolution(context, proto, sample.vectors));
+  const pb::BuildSpec& spec = context.spec();
+  absl::StatusOr<Codec> codec = FitCodec(context, sample, spec.list_bytes());
+  // Writes can make the entries too long for the list size that a rebuild inherits.
+  if (absl::IsInvalidArgument(codec.status()) && spec.has_rebuilt_manifest()) {
+    codec = FitCodec(context, sample, /*list_bytes=*/0);
+  }
+  RETURN_IF_ERROR(codec.status());
+  pb::Codec proto = codec->ToProto();
+  // The rows of a rebuild are already served.
+  if (!spec.has_rebuilt_manifest()) {
+    RETURN_IF_ERROR(CheckDistanceResolution(context, proto, sample.vectors));
+  }
   const auto choose_precise_lists = [&context](pb::Codec& result) {
     ChoosePreciseLists(context.spec(), context.layout().vector_count(), GetRawType(context),
                        result);

@@ -371,6 +371,7 @@ void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
       "--allow-space-change", [&request] { request.set_allow_space_change(true); },
       "Accept another embedding space than the served version has");
   AddAllowSchemaChangeFlag(command, request);
+  AddAllowMissingUpsertsFlag(command, request);
   AddCommonOptions(command, arguments);
 }
 

@@ -26,13 +26,14 @@ absl::StatusOr<bool> CheckPublicationOrder(const ClusterConnection& cluster,
                                            const std::string& index, uint64_t version,
                                            const std::string& model_tag) {
   ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster.GetIndex(index));
-  std::string_view obstacle = info.is_publication_held() ? "of a rollback" : "";
+  std::string_view obstacle;
   for (const v1::VersionInfo& other : info.versions()) {
     if (other.summary().model_tag() != model_tag) continue;
     const uint64_t input_version = other.summary().input_version();
     const v1::VersionState state = other.state();
     if (state == v1::VERSION_STATE_SERVING && input_version == version) return true;
-    if (state == v1::VERSION_STATE_ROLLED_BACK && input_version >= version) {
+    if (other.is_publication_held() ||
+        (state == v1::VERSION_STATE_ROLLED_BACK && input_version >= version)) {
       obstacle = "of a rollback";
     } else if (input_version > version && state != v1::VERSION_STATE_STORED &&
                state != v1::VERSION_STATE_STANDBY) {
@@ -53,6 +54,7 @@ absl::Status SendPublish(const ClusterConnection& cluster, const v1::StartBuildR
   request.set_allow_shrink(build.allow_shrink());
   request.set_allow_space_change(build.allow_space_change());
   request.set_allow_schema_change(build.allow_schema_change());
+  request.set_allow_missing_upserts(build.allow_missing_upserts());
   return SendChange(cluster, &v1::AdminService::Stub::Publish, request,
                     {.request_timeout = kPublishTimeout})
       .status();

@@ -51,4 +51,11 @@ void AddAllowSchemaChangeFlag(CLI::App& command, Request& request) {
       "Accept a change that gives callers other neighbors or errors, such as another metric");
 }
 
+template <typename Request>
+void AddAllowMissingUpsertsFlag(CLI::App& command, Request& request) {
+  command.add_flag_callback(
+      "--allow-missing-upserts", [&request] { request.set_allow_missing_upserts(true); },
+      "Accept the lack of rows that were upserted only for another model or schema");
+}
+
 }  // namespace flashvec

@@ -310,7 +310,16 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
 
-  const pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);
+  pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);
+  if (!record.has_base_manifest()) {
+    log_entry.set_model_tag(request.model_tag());
+    log_entry.set_metric(request.metric());
+    for (const std::string& name : request.input_options().attribute_columns()) {
+      if (std::ranges::count(replaced_schema.attributes(), name, &v1::AttributeSchema::name) == 0) {
+        log_entry.add_added_attributes(name);
+      }
+    }
+  }
   // Validation uses a placeholder version, since an invalid request must not create the index.
   SetVersion(1, log_entry.object_prefix_id(), record);
   ASSIGN_OR_RETURN(const pb::BuildSpec spec, CreateBuildSpec(request, record));

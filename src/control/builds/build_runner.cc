@@ -198,6 +198,7 @@ absl::Status BuildRunner::PublishVersion(TimePoint start_time) {
   request.set_allow_shrink(request_->allow_shrink());
   request.set_allow_space_change(request_->allow_space_change());
   request.set_allow_schema_change(request_->allow_schema_change());
+  request.set_allow_missing_upserts(request_->allow_missing_upserts());
   const absl::Status status = RetryWhileUnavailable(stop_token, [&] {
     const absl::Status result = context_.fleet.PublishAutomatically(request, stop_token);
     // An unacknowledged switch is neither PUBLISHED nor STORED.

@@ -80,6 +80,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_prefers_signed_ids(record.prefers_signed_ids());
   spec.set_base_revision(record.base_revision());
   spec.set_input_revision(record.input_revision());
+  spec.set_is_input_revision_unknown(!record.has_base_manifest() && !request.has_as_of_revision());
   spec.set_is_compaction(spec.has_rebuilt_manifest() &&
                          record.base_revision() > record.input_revision() && !request.retrain() &&
                          request.queries_file().empty() && !record.has_correction());

@@ -74,4 +74,23 @@ std::vector<VersionKey> SelectCompactions(const CompactionOptions& options,
   return selected;
 }
 
+std::optional<VersionKey> SelectVersionToUnload(const Candidates& candidates,
+                                                std::span<const v1::NodeStats> nodes) {
+  for (const v1::NodeStats& node : nodes) {
+    uint64_t expendable_bytes = 0;
+    std::pair<uint64_t, VersionKey> largest;
+    for (const v1::VersionWriteStats& writes : node.version_writes()) {
+      const auto candidate = candidates.find({writes.index(), writes.version()});
+      if (candidate == candidates.end() || !candidate->second.is_expendable) continue;
+      expendable_bytes += writes.memory_bytes();
+      largest = std::max(largest, {writes.memory_bytes(), candidate->first});
+    }
+    const uint64_t quarter_bytes = node.write_memory_budget_bytes() / 4;
+    if (node.write_memory_bytes() > 3 * quarter_bytes && expendable_bytes > quarter_bytes) {
+      return largest.second;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace flashvec

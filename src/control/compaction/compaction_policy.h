@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -26,11 +27,18 @@ struct CompactionCandidate {
   bool is_canary = false;
   // The revisions that the log keeps beyond its retention period for this version.
   uint64_t expired_revision_count = 0;
+  // It is not serving, and its compactions keep failing.
+  bool is_expendable = false;
 };
 
 // Returns the idle `candidates` that are due, most urgent first.
 std::vector<VersionKey> SelectCompactions(
     const CompactionOptions& options, const std::map<VersionKey, CompactionCandidate>& candidates,
+    std::span<const v1::NodeStats> nodes);
+
+// Returns the largest expendable candidate of a node on which those are about to stop all writes.
+std::optional<VersionKey> SelectVersionToUnload(
+    const std::map<VersionKey, CompactionCandidate>& candidates,
     std::span<const v1::NodeStats> nodes);
 
 }  // namespace flashvec

@@ -19,6 +19,7 @@ constexpr Duration kMinBackoff = std::chrono::seconds(2);
 constexpr Duration kMaxBackoff = std::chrono::minutes(10);
 // Builds share the workers equally, so more would only delay the most urgent ones.
 constexpr int kMaxRunningCount = 4;
+constexpr int kMinExpendableFailureCount = 2;
 
 // Reads the store only if no node is known to follow the log. Returns 0 if that fails: TrimLogs
 // reports the error, and one damaged log must not stop the compaction of other indexes.
@@ -77,6 +78,11 @@ absl::Status Compactor::PollWrites() {
   fleet_.ReportWrites(std::move(report));
   std::erase_if(attempts_, [&](const auto& entry) { return !candidates.contains(entry.first); });
 
+  if (const auto key = SelectVersionToUnload(candidates, nodes)) {
+    UnloadVersion(*key);
+    candidates.erase(*key);
+  }
+
   const auto is_running = [](const auto& entry) { return entry.second.build_version != 0; };
   for (const auto& [name, version] : SelectCompactions(options_, candidates, nodes)) {
     if (std::ranges::count_if(attempts_, is_running) >= kMaxRunningCount) break;
@@ -105,6 +111,8 @@ void Compactor::TrackCompactions(const pb::IndexRecord& index, IndexWriteReport&
     CompactionCandidate& candidate = candidates[key];
     candidate.vector_count = summary.vector_count();
     candidate.is_canary = index.tags().at(summary.model_tag()).canary_version() == version;
+    candidate.is_expendable = attempts.failure_count >= kMinExpendableFailureCount &&
+                              FindCurrentVersion(index, summary.model_tag()) != version;
     candidate.expired_revision_count =
         std::max(index.expired_revision(), summary.base_revision()) - summary.base_revision();
     if (attempts.build_version != 0) {
@@ -140,11 +148,22 @@ void Compactor::StartCompaction(const pb::IndexRecord& index, uint64_t version) 
   }
 }
 
+void Compactor::UnloadVersion(const VersionKey& key) {
+  v1::PublishRequest request;
+  request.set_index(key.first);
+  request.set_version(key.second);
+  request.set_mode(v1::PUBLISH_MODE_UNLOAD);
+  const absl::Status status = fleet_.Publish(request, /*stop_token=*/{}).status();
+  spdlog::warn("unloading version {} of index {}, whose writes cannot be compacted: {}; result: {}",
+               key.second, key.first, attempts_.at(key).error, status.ToString());
+}
+
 void Compactor::Attempts::RecordFailure(std::string message, Duration attempt_duration) {
   // The first failure is usually a publication that has superseded the compaction.
   backoff =
       error.empty() ? kMinBackoff : std::max(std::min(2 * backoff, kMaxBackoff), attempt_duration);
   error = std::move(message);
+  ++failure_count;
   retry_time = Clock::now() + backoff;
 }
 

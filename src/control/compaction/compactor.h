@@ -30,6 +30,7 @@ class Compactor {
     // Of the unfinished one, or 0.
     uint64_t build_version = 0;
     std::string error;
+    int failure_count = 0;
     Duration backoff{};
     TimePoint retry_time;
   };
@@ -41,6 +42,7 @@ class Compactor {
                         std::map<VersionKey, CompactionCandidate>& candidates);
   void RecordResult(const std::string& index, Attempts& attempts);
   void StartCompaction(const pb::IndexRecord& index, uint64_t version);
+  void UnloadVersion(const VersionKey& key);
   void TrimLogs();
 
   const CompactionOptions options_;

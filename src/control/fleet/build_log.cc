@@ -10,7 +10,9 @@ void AppendBuildLogEntry(pb::IndexRecord& index, const pb::BuildLogEntry& entry)
   constexpr int kCapacityWithoutRequestId = 100;
   const bool has_request_id = entry.id_hash() != 0;
   const auto is_same_kind = [&](const pb::BuildLogEntry& other) {
-    return (other.id_hash() != 0) == has_request_id;
+    // Compactions must not evict the build through which a new tag accepts upserts.
+    return (other.id_hash() != 0) == has_request_id &&
+           (has_request_id || other.has_model_tag() == entry.has_model_tag());
   };
   auto& log = *index.mutable_build_log();
   if (std::ranges::count_if(log, is_same_kind) >=

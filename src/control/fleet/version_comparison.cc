@@ -9,6 +9,7 @@
 #include "build/space/space_change.h"
 #include "catalog/records.h"
 #include "catalog/version_schema.h"
+#include "control/fleet/missing_upserts.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
@@ -38,6 +39,28 @@ absl::Status CompareSpaces(ObjectStore& store, const pb::IndexRecord& index, uin
   RETURN_IF_ERROR(difference.status());
   comparison.has_same_space = difference->empty();
   if (!difference->empty()) comparison.refusal = MakeSpaceChangeError(served_version, *difference);
+  return absl::OkStatus();
+}
+
+// A build separates the upserts of two spaces only if it compared them.
+absl::Status CheckUpsertsAreSeparate(ObjectStore& store, const pb::IndexRecord& index,
+                                     uint64_t version, VersionComparison& comparison) {
+  const uint64_t served_version = comparison.replaced_version;
+  const pb::VersionRecord& served = index.versions().at(served_version);
+  const pb::VersionRecord& candidate = index.versions().at(version);
+  if (!index.has_writes() || !SharesUpserts(served, candidate) ||
+      HaveSameKnownSpace(index, version, served_version)) {
+    return absl::OkStatus();
+  }
+  const absl::StatusOr<std::string> difference = FindSpaceChange(store, served, candidate);
+  // --allow-space-change is also how a version with lost objects is replaced.
+  if (IsMissingOrDamaged(difference.status())) return absl::OkStatus();
+  RETURN_IF_ERROR(difference.status());
+  if (difference->empty()) return absl::OkStatus();
+  comparison.refusal = absl::FailedPreconditionError(
+      absl::StrCat("version ", version, " receives the upserts of the served version ",
+                   served_version, ", but is in another embedding space: ", *difference,
+                   "; build its input again with --allow-space-change, or with a new --model-tag"));
   return absl::OkStatus();
 }
 
@@ -103,13 +126,18 @@ absl::StatusOr<VersionComparison> CompareWithReplacedVersion(ObjectStore& store,
   }
   comparison.replaced_version =
       FindReplacedVersion(index, index.versions().at(version).summary().model_tag());
-  if (comparison.replaced_version == 0) return comparison;
-  if (!request.allow_space_change()) {
-    RETURN_IF_ERROR(CompareSpaces(store, index, version, comparison));
+  if (comparison.replaced_version != 0) {
+    RETURN_IF_ERROR(request.allow_space_change()
+                        ? CheckUpsertsAreSeparate(store, index, version, comparison)
+                        : CompareSpaces(store, index, version, comparison));
   }
-  if (!request.allow_schema_change()) {
+  if (comparison.replaced_version != 0 && !request.allow_schema_change()) {
     RETURN_IF_ERROR(
         CompareSchemas(store, index, version, request.allow_space_change(), comparison));
+  }
+  if (comparison.refusal.ok() && !request.allow_missing_upserts() &&
+      request.mode() != v1::PUBLISH_MODE_LOAD) {
+    RETURN_IF_ERROR(CheckMissingUpserts(store, index, version, comparison.refusal));
   }
   return comparison;
 }

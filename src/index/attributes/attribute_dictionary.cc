@@ -178,6 +178,7 @@ absl::Status DictionaryBuilder::AddScalarKey(std::string_view key) {
   const bool is_numeric = IsNumericType(GetKeyType(key));
   if (is_numeric) AddToRange(key);
   keys_.emplace(key);
+  if (GetKeyType(key) == KeyType::kString) string_bytes_ += key.size();
   if (keys_.size() > kMaxDictionarySize && (limits_strings_ || is_numeric)) {
     if (!is_numeric) {
       return CreateError(absl::StrFormat("has more than %d distinct strings; map them to integers",
@@ -263,8 +264,10 @@ absl::Status DictionaryBuilder::ImportKeys(const pb::AttributeColumn& exported) 
 
 absl::StatusOr<pb::AttributeColumn> DictionaryBuilder::BuildColumn() const {
   if (keys_.empty()) {
-    return CreateError(absl::StrFormat("is null or %s in every row; check --attribute-columns",
-                                       IsListType(type_) ? "an empty list" : "missing"));
+    return CreateError(
+        absl::StrFormat("is null or %s in every row; check --attribute-columns, or pass its type "
+                        "with --attribute-types",
+                        IsListType(type_) ? "an empty list" : "missing"));
   }
   pb::AttributeColumn column = ExportKeys();
   column.set_max_code(keys_.size());

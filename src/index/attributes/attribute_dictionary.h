@@ -54,7 +54,14 @@ class DictionaryBuilder {
   pb::AttributeColumn ExportKeys() const;
   absl::Status ImportKeys(const pb::AttributeColumn& exported);
 
+  // Fails unless HasValues.
   absl::StatusOr<pb::AttributeColumn> BuildColumn() const;
+
+  // Whether a key other than a null or an empty list has been added.
+  bool HasValues() const { return !keys_.empty(); }
+  const std::string& name() const { return name_; }
+  // The total size of the distinct strings.
+  uint64_t string_bytes() const { return string_bytes_; }
 
  private:
   absl::Status AddType(KeyType type);
@@ -70,6 +77,7 @@ class DictionaryBuilder {
   KeyType type_ = KeyType::kNull;
   bool has_nulls_ = false;
   absl::btree_set<std::string> keys_;
+  uint64_t string_bytes_ = 0;
   // If set, `keys_` has only the smallest and the largest key.
   bool is_integer_range_ = false;
   // The greatest common divisor of the differences between the DecodeIntegerKey of all keys.

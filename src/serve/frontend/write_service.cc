@@ -49,8 +49,9 @@ void FailAtDeadline(const std::shared_ptr<TimedCall>& timed_call, asio::io_conte
 
 absl::StatusOr<pb::AppendRequest> ValidateWrite(pb::WriteKind kind, v1::WriteRequest request,
                                                 const IndexView& index) {
-  ASSIGN_OR_RETURN(const LoadedVersion* version, index.SelectVersion(request.model_tag()));
-  return CreateAppendRequest(kind, std::move(request), version->data->manifest());
+  ASSIGN_OR_RETURN(const WriteTarget target, index.SelectWriteTarget(request.model_tag()));
+  return CreateAppendRequest(kind, std::move(request), target.version->data->manifest(),
+                             target.pending);
 }
 
 // Combines the `error` of a call's validation with the result of the lookup of its request id.

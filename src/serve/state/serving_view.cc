@@ -66,6 +66,24 @@ absl::StatusOr<const LoadedVersion*> IndexView::SelectVersion(std::string_view m
   return loaded_version;
 }
 
+absl::StatusOr<WriteTarget> IndexView::SelectWriteTarget(std::string_view model_tag) const {
+  WriteTarget target;
+  uint64_t version = 0;
+  if (!model_tag.empty() && pending_schemas.contains(model_tag) && !current_versions.empty() &&
+      !current_versions.contains(model_tag)) {
+    target.pending.receives_vectors = true;
+    version = default_version != 0 ? default_version : current_versions.begin()->second;
+    for (const auto& [canary_version, canary_tag] : selectable_versions) {
+      if (canary_tag == model_tag) version = canary_version;
+    }
+  }
+  ASSIGN_OR_RETURN(target.version, SelectVersion(version != 0 ? "" : model_tag, version));
+  if (model_tag.empty()) model_tag = selectable_versions.at(default_version);
+  const auto schema = pending_schemas.find(model_tag);
+  if (schema != pending_schemas.end()) target.pending.schema = &schema->second;
+  return target;
+}
+
 const LoadedVersion* IndexView::FindVersion(uint64_t version) const {
   const auto entry = versions.find(version);
   return entry == versions.end() ? nullptr : &entry->second;

@@ -17,6 +17,7 @@
 #include "catalog/denylist.h"
 #include "catalog/replication/lease_clock.h"
 #include "util/hash.h"
+#include "writelog/pending_schemas.h"
 
 namespace flashvec {
 
@@ -56,6 +57,12 @@ struct LoadedVersion {
   std::shared_ptr<const DeltaFollower> delta;
 };
 
+// The arguments of CreateAppendRequest.
+struct WriteTarget {
+  const LoadedVersion* version = nullptr;
+  PendingTarget pending;
+};
+
 struct IndexView {
   // Returns the version that a new query must use. The arguments are those of v1.SearchRequest.
   // Errors:
@@ -64,6 +71,10 @@ struct IndexView {
   //   UNAVAILABLE          this node has not yet loaded the version or the denylist
   absl::StatusOr<const LoadedVersion*> SelectVersion(std::string_view model_tag,
                                                      uint64_t version = 0) const;
+
+  // As SelectVersion, but also accepts a tag that has only a pending schema. Its version is then
+  // the tag's canary, or else a served version of another tag.
+  absl::StatusOr<WriteTarget> SelectWriteTarget(std::string_view model_tag) const;
 
   // Returns the version that a sub-request names, or null if this node lacks it.
   const LoadedVersion* FindVersion(uint64_t version) const;
@@ -83,6 +94,7 @@ struct IndexView {
   uint64_t default_version = 0;
   // The model tags of the versions that a request may name: current, standby and canary.
   std::map<uint64_t, std::string> selectable_versions;
+  PendingSchemas pending_schemas;
   // By version number: current, standby, about to be published, or recently replaced.
   std::map<uint64_t, LoadedVersion> versions;
 };

@@ -97,6 +97,7 @@ struct ViewBuilder {
       }
     }
     view.default_version = FindServedVersion(index, "");
+    view.pending_schemas = ListPendingSchemas(index);
     return view;
   }
 

@@ -1,0 +1,70 @@
+"""Whatever a write acknowledges can be compacted, and built from an export."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from harness.exports import build_export
+
+ROW_COUNT = 1000
+IDS = np.arange(ROW_COUNT)
+VECTORS = np.random.default_rng(1).standard_normal((ROW_COUNT, 16), np.float32)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=1, settings={"controller.auto_compaction": False})
+
+
+def get_values(client, index, name, ids):
+    return client.get(index, ids, timeout=60).attributes[name].tolist()
+
+
+def test_long_lists_exceed_neither_the_flash_budget_nor_the_list_size(cluster):
+    options = {"selective_attribute": "tags", "list_bytes": 4096}
+    build_export(cluster, "tags", IDS, VECTORS, {"tags": [[i % 50] for i in IDS]}, **options)
+    client = cluster.connect()
+    tags = [list(range(i, i + 256)) for i in IDS]
+    revision = client.upsert("tags", IDS, VECTORS, {"tags": tags})
+    assert "ordinary attribute" in " ".join(cluster.run_json("rebuild", "tags")["warnings"])
+    assert get_values(client, "tags", "tags", [7]) == [tags[7]]
+    options = {"selective_attribute": "tags", "as_of_revision": revision}
+    build_export(cluster, "tags", IDS, VECTORS, {"tags": tags}, **options)
+    result = client.search("tags", VECTORS[0], 10, filter={"tags": 3}, timeout=60)
+    assert set(result.ids.tolist()) == {0, 1, 2, 3}
+
+
+def test_strings_may_exceed_the_worker_memory(cluster):
+    names = [f"u{number}" for number in range(9)]
+    attributes = {name: ["first"] * ROW_COUNT for name in names}
+    build_export(cluster, "urls", IDS, VECTORS, attributes, worker_memory_mb=224)
+    client = cluster.connect()
+    ids = np.arange(10 * ROW_COUNT)
+    vectors = np.random.default_rng(2).standard_normal((len(ids), 16), np.float32)
+    attributes = {name: [f"{row_id:0>254}" for row_id in ids] for name in names}
+    revision = client.upsert("urls", ids, vectors, attributes)
+    cluster.run("rebuild", "urls")
+    build_export(
+        cluster, "urls", ids, vectors, attributes, worker_memory_mb=224, as_of_revision=revision
+    )
+    assert get_values(client, "urls", "u8", [7]) == [attributes["u8"][7]]
+
+
+@pytest.mark.parametrize(
+    ("index", "value", "no_value"), [("sale", 4.5, None), ("label", "a", None), ("list", [4], [])]
+)
+def test_attribute_without_values_keeps_its_type(cluster, index, value, no_value):
+    column = pa.array([value] * ROW_COUNT)
+    build_export(cluster, index, IDS, VECTORS, {"x": column})
+    build_export(cluster, index, IDS, VECTORS, {"x": pa.array([no_value] * ROW_COUNT, column.type)})
+    client = cluster.connect()
+    client.update(index, [7], {"x": [value]})
+    assert get_values(client, index, "x", [6, 7]) == [no_value, value]
+
+
+def test_first_version_may_declare_an_attribute_without_values(cluster):
+    attributes = {"x": pa.nulls(ROW_COUNT)}
+    build_export(cluster, "declared", IDS, VECTORS, attributes, attribute_types="x=float")
+    client = cluster.connect()
+    client.update("declared", [7], {"x": [4.5]})
+    assert get_values(client, "declared", "x", [6, 7]) == [None, 4.5]

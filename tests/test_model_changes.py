@@ -1,0 +1,192 @@
+"""A new model loses no upsert, and an upsert reaches only the versions of its own model."""
+
+import threading
+
+import numpy as np
+import pytest
+
+import flashvec
+from harness.exports import build_export
+
+ROW_COUNT = 1000
+IDS = np.arange(ROW_COUNT)
+# Half of them replace a row.
+WRITTEN_IDS = np.arange(ROW_COUNT - 20, ROW_COUNT + 20)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=2, workers=1, settings={"controller.auto_compaction": False})
+
+
+def embed(model, ids, edition=0, dimension=16):
+    """The vectors of two models are unrelated. Those of another `edition` differ slightly."""
+    random = np.random.default_rng(model)
+    vectors = random.standard_normal((2 * ROW_COUNT, dimension), np.float32)
+    return vectors[ids] + np.float32(0.1 * edition)
+
+
+def assert_vectors(client, index, ids, expected_vectors, **options):
+    rows = client.get(index, ids, timeout=60, **options)
+    assert rows.found.all()
+    np.testing.assert_allclose(rows.vectors, expected_vectors, atol=0.01)
+
+
+def test_tag_accepts_upserts_from_the_start_of_its_first_build(cluster):
+    build_export(cluster, "early", IDS, embed(1, IDS), model_tag="v1")
+    client = cluster.connect()
+    new_vectors = embed(2, WRITTEN_IDS, edition=1, dimension=8)
+    with pytest.raises(flashvec.FailedPreconditionError, match='not serve model_tag "v2"'):
+        client.upsert("early", WRITTEN_IDS, new_vectors, model_tag="v2")
+
+    cluster.kill("worker0")
+    options = {"model_tag": "v2", "metric": "cosine", "as_of_revision": 0, "detach": True}
+    build_export(cluster, "early", IDS, embed(2, IDS, dimension=8), **options)
+    client.upsert("early", WRITTEN_IDS, embed(1, WRITTEN_IDS, edition=1), model_tag="v1")
+    client.upsert("early", WRITTEN_IDS, new_vectors, model_tag="v2")
+    with pytest.raises(flashvec.InvalidArgumentError, match="row 0, vectors"):
+        client.upsert("early", [1], np.zeros((1, 8)), model_tag="v2")
+    cluster.start()
+    cluster.run("attach", "early", 2)
+    assert_vectors(client, "early", WRITTEN_IDS, new_vectors, model_tag="v2")
+
+
+def test_new_tag_is_not_served_until_it_has_the_rows_upserted_since_its_export(cluster):
+    build_export(cluster, "late", IDS, embed(1, IDS), model_tag="v1")
+    client = cluster.connect()
+    revision = client.upsert("late", IDS[:7], embed(1, IDS[:7]))
+    client.upsert("late", WRITTEN_IDS, embed(1, WRITTEN_IDS, edition=1))
+    client.delete("late", WRITTEN_IDS[:5])
+    options = {"model_tag": "v2", "as_of_revision": revision, "check": False}
+    build = build_export(cluster, "late", IDS, embed(2, IDS), **options)
+    assert build.returncode != 0
+    assert "version 2 lacks 35 rows, such as id 985," in build.stderr
+
+    new_vectors = embed(2, WRITTEN_IDS, edition=1)
+    cluster.run("load", "late", 2)
+    client.upsert("late", WRITTEN_IDS[5:30], new_vectors[5:30], model_tag="v2")
+    assert "lacks 10 rows" in cluster.run_failing("publish", "late", 2)
+    client.upsert("late", WRITTEN_IDS[30:], new_vectors[30:], model_tag="v2")
+    cluster.run("publish", "late", 2)
+    assert_vectors(client, "late", WRITTEN_IDS[5:], new_vectors[5:], model_tag="v2")
+
+    cluster.run("unpublish", "late", model_tag="v2")
+    client.upsert("late", [1500], embed(1, [1500]))
+    assert "lacks 1 rows" in cluster.run_failing("publish", "late", 2)
+    cluster.connect_admin().publish("late", 2, allow_missing_upserts=True)
+    assert not client.get("late", [1500], model_tag="v2", timeout=60).found.any()
+
+
+@pytest.mark.parametrize("models", [(1, 2), (2, 1)])
+def test_new_tag_is_published_while_a_stream_writes_both_models(cluster, models):
+    index = f"stream{models[0]}"
+    build_export(cluster, index, IDS, embed(1, IDS), model_tag="v1")
+    build_export(cluster, index, IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+    client, is_done, has_written = cluster.connect(), threading.Event(), threading.Event()
+
+    def write_rows():
+        while not is_done.is_set():
+            for model in models:
+                client.upsert(index, WRITTEN_IDS, embed(model, WRITTEN_IDS), model_tag=f"v{model}")
+            has_written.set()
+
+    writer = threading.Thread(target=write_rows)
+    writer.start()
+    try:
+        assert has_written.wait(60)
+        cluster.run("publish", index, 2)
+    finally:
+        is_done.set()
+        writer.join()
+    assert_vectors(client, index, WRITTEN_IDS, embed(2, WRITTEN_IDS), model_tag="v2")
+
+
+# Many upserts of the old model would hide the new space among the merged rows.
+@pytest.mark.parametrize("upserted_count", [50, 700])
+def test_upsert_reaches_only_the_versions_of_its_space(cluster, upserted_count):
+    index = f"space{upserted_count}"
+    build_export(cluster, index, IDS, embed(1, IDS))
+    client = cluster.connect()
+    old_vectors = embed(1, IDS)
+    old_vectors[:upserted_count] = embed(1, IDS[:upserted_count], edition=1)
+    client.upsert(index, IDS[:upserted_count], old_vectors[:upserted_count])
+
+    new_vectors = embed(2, IDS)
+    build = build_export(cluster, index, IDS, new_vectors, check=False)
+    assert "not in the embedding space" in build.stderr
+    build = build_export(cluster, index, IDS, new_vectors, allow_space_change=True, check=False)
+    assert f"version 3 lacks {upserted_count} rows" in build.stderr
+    cluster.connect_admin().publish(index, 3, allow_space_change=True, allow_missing_upserts=True)
+    assert_vectors(client, index, IDS, new_vectors)
+
+    new_vectors[-50:] = embed(2, IDS[-50:], edition=1)
+    client.upsert(index, IDS[-50:], new_vectors[-50:])
+    cluster.run("rebuild", index, retrain=True)
+    assert_vectors(client, index, IDS, new_vectors)
+    cluster.run("rollback", index)
+    assert_vectors(client, index, IDS, old_vectors)
+    cluster.run("release", index)
+    cluster.run("rebuild", index)
+    assert_vectors(client, index, IDS, old_vectors)
+
+
+def test_daily_build_of_a_new_space_keeps_its_upserts(cluster):
+    build_export(cluster, "daily", IDS, embed(1, IDS))
+    build_export(cluster, "daily", IDS, embed(2, IDS), allow_space_change=True)
+    client = cluster.connect()
+    client.upsert("daily", WRITTEN_IDS, embed(2, WRITTEN_IDS, edition=1))
+    build_export(cluster, "daily", IDS, embed(2, IDS))
+    assert_vectors(client, "daily", WRITTEN_IDS, embed(2, WRITTEN_IDS, edition=1))
+
+
+def test_version_of_another_space_is_refused_if_it_would_share_the_upserts(cluster):
+    build_export(cluster, "shared", IDS, embed(2, IDS), no_publish=True)
+    build_export(cluster, "shared", IDS, embed(1, IDS))
+    cluster.connect().upsert("shared", [1], embed(1, [1]))
+    error = cluster.run_failing("publish", "shared", 1, allow_space_change=True)
+    assert "receives the upserts of the served version 2" in error
+
+
+def test_added_attribute_can_be_written_during_its_build_and_is_not_erased_silently(cluster):
+    vectors = embed(1, IDS)
+    build_export(cluster, "colors", IDS, vectors, {"price": IDS})
+    client = cluster.connect()
+    client.upsert("colors", [0], vectors[:1], {"price": [5]})
+    cluster.kill("worker0")
+    attributes = {"price": IDS, "color": ["red"] * ROW_COUNT}
+    build_export(cluster, "colors", IDS, vectors, attributes, detach=True)
+    client.upsert("colors", [1], vectors[1:2], {"price": [5], "color": ["blue"]})
+    client.upsert("colors", [2, 3], vectors[2:4], {"price": [5, 5]})
+    cluster.start()
+    assert "version 2 lacks 2 rows, such as id 2," in cluster.run_failing("attach", "colors", 2)
+
+    with pytest.raises(flashvec.InvalidArgumentError, match="attribute 'color'"):
+        client.update("colors", [2], {"color": [7]})
+    client.update("colors", [2, 3], {"color": ["green", None]})
+    cluster.run("publish", "colors", 2)
+    rows = client.get("colors", IDS[:5], timeout=60)
+    assert rows.attributes["color"].tolist() == ["red", "blue", "green", None, "red"]
+
+
+def test_upsert_changes_only_the_given_attributes_of_other_tags(cluster):
+    for model in (1, 2):
+        attributes = {"price": IDS, "stock": IDS}
+        build_export(cluster, "shop", IDS, embed(model, IDS), attributes, model_tag=f"v{model}")
+    client = cluster.connect()
+    client.upsert("shop", [5], embed(2, [5]), model_tag="v2")
+    client.upsert("shop", [6], embed(2, [6]), {"price": [None]}, model_tag="v2")
+    for _ in range(2):
+        old, new = (client.get("shop", [5, 6], model_tag=tag, timeout=60) for tag in ("v1", "v2"))
+        assert old.attributes["price"].tolist() == [5, None]
+        assert old.attributes["stock"].tolist() == [5, 6]
+        assert new.attributes["stock"].tolist() == [None, None]
+        cluster.run("rebuild", "shop", model_tag="v1")
+
+
+def test_rollback_of_one_tag_does_not_hold_the_canary_job_of_another(cluster, tmp_path):
+    for _ in range(2):
+        build_export(cluster, "held", IDS, embed(1, IDS), model_tag="v1")
+    cluster.run("rollback", "held", model_tag="v1")
+    np.save(tmp_path / "queries.npy", embed(2, IDS[:100] + ROW_COUNT))
+    options = {"model_tag": "v2", "canary_queries": tmp_path / "queries.npy"}
+    assert "is published" in build_export(cluster, "held", IDS, embed(2, IDS), **options).stdout
