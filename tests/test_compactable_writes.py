@@ -4,6 +4,8 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
+import flashvec
+from harness import wait_until
 from harness.exports import build_export
 
 ROW_COUNT = 1000
@@ -68,3 +70,33 @@ def test_first_version_may_declare_an_attribute_without_values(cluster):
     client = cluster.connect()
     client.update("declared", [7], {"x": [4.5]})
     assert get_values(client, "declared", "x", [6, 7]) == [None, 4.5]
+
+
+def test_previous_version_can_be_unloaded(cluster):
+    for _ in range(2):
+        build_export(cluster, "standby", IDS, VECTORS)
+    cluster.run("unload", "standby", 1)
+    assert cluster.get_versions_by_state("standby")["stored"]["version"] == 1
+    assert "no previous version" in cluster.run_failing("rollback", "standby")
+
+
+def test_standby_that_cannot_be_compacted_does_not_stop_the_writes(start_cluster):
+    settings = {"node.write_memory_mb": 4, "controller.max_task_failures": 2}
+    cluster = start_cluster(nodes=1, settings=settings)
+    for _ in range(2):
+        build_export(cluster, "items", IDS, VECTORS)
+    for path in cluster.directory.glob("store/builds/items/1-*/plan/stored-rows-*"):
+        path.unlink()
+    client = cluster.connect()
+
+    def try_upsert():
+        try:
+            return client.upsert("items", IDS, VECTORS) > 0
+        except flashvec.ResourceExhaustedError:
+            return False
+
+    # About twice the budget for one version.
+    for _ in range(30):
+        wait_until(try_upsert)
+    assert "standby" not in cluster.get_versions_by_state("items")
+    assert "unloading version 1 of index items" in cluster.read_log("controller0")

@@ -21,8 +21,8 @@ absl::StatusOr<pb::Blob> GetSnapshotBlob(BuildHistory& history) {
 absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob blob, GetSnapshotBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
-  const bool has_pinned_merged_rows = history.CountStages(pb::STAGE_MERGE_WRITES) > 0 &&
-                                      pin->summaries[0].log_range_ends().empty();
+  const bool has_pinned_merged_rows =
+      history.CountStages(pb::STAGE_MERGE_WRITES) > 0 && pin->summaries[0].log_range_ends().empty();
   ASSIGN_OR_RETURN(const auto snapshot, has_pinned_merged_rows
                                             ? DescribeMergedRows(history)
                                             : history.reader().ReadMessage<pb::Snapshot>(blob));

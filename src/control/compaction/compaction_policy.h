@@ -27,7 +27,7 @@ struct CompactionCandidate {
   bool is_canary = false;
   // The revisions that the log keeps beyond its retention period for this version.
   uint64_t expired_revision_count = 0;
-  // It is not serving, and its compactions keep failing.
+  // It is not serving, and its last compaction failed.
   bool is_expendable = false;
 };
 

@@ -19,7 +19,6 @@ constexpr Duration kMinBackoff = std::chrono::seconds(2);
 constexpr Duration kMaxBackoff = std::chrono::minutes(10);
 // Builds share the workers equally, so more would only delay the most urgent ones.
 constexpr int kMaxRunningCount = 4;
-constexpr int kMinExpendableFailureCount = 2;
 
 // Reads the store only if no node is known to follow the log. Returns 0 if that fails: TrimLogs
 // reports the error, and one damaged log must not stop the compaction of other indexes.
@@ -111,7 +110,7 @@ void Compactor::TrackCompactions(const pb::IndexRecord& index, IndexWriteReport&
     CompactionCandidate& candidate = candidates[key];
     candidate.vector_count = summary.vector_count();
     candidate.is_canary = index.tags().at(summary.model_tag()).canary_version() == version;
-    candidate.is_expendable = attempts.failure_count >= kMinExpendableFailureCount &&
+    candidate.is_expendable = attempts.has_failed &&
                               FindCurrentVersion(index, summary.model_tag()) != version;
     candidate.expired_revision_count =
         std::max(index.expired_revision(), summary.base_revision()) - summary.base_revision();
@@ -129,6 +128,7 @@ void Compactor::RecordResult(const std::string& index, Attempts& attempts) {
   request.set_version(std::exchange(attempts.build_version, 0));
   const absl::StatusOr<v1::BuildInfo> build = builds_.GetBuild(request);
   if (!build.ok()) return attempts.RecordFailure(SanitizeMessage(build.status().message()), {});
+  attempts.has_failed = build->state() == v1::BUILD_STATE_FAILED;
   if (build->error_code() != 0) {
     attempts.RecordFailure(build->error(), FromSeconds(build->elapsed_seconds()));
   }
@@ -144,6 +144,7 @@ void Compactor::StartCompaction(const pb::IndexRecord& index, uint64_t version) 
   } else if (absl::IsAborted(build.status())) {
     attempts.retry_time = Clock::now() + kMinBackoff;
   } else {
+    attempts.has_failed = !absl::IsUnavailable(build.status());
     attempts.RecordFailure(SanitizeMessage(build.status().message()), {});
   }
 }
@@ -163,7 +164,6 @@ void Compactor::Attempts::RecordFailure(std::string message, Duration attempt_du
   backoff =
       error.empty() ? kMinBackoff : std::max(std::min(2 * backoff, kMaxBackoff), attempt_duration);
   error = std::move(message);
-  ++failure_count;
   retry_time = Clock::now() + backoff;
 }
 

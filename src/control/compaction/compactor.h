@@ -30,7 +30,8 @@ class Compactor {
     // Of the unfinished one, or 0.
     uint64_t build_version = 0;
     std::string error;
-    int failure_count = 0;
+    // The last one failed, as opposed to being superseded or cancelled.
+    bool has_failed = false;
     Duration backoff{};
     TimePoint retry_time;
   };

@@ -65,6 +65,11 @@ class EtcdFleetManager final : public FleetManager {
     };
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, reserve, /*may_create=*/true));
     RETURN_IF_ERROR(leader_.StoreIndex(index).status());
+    // Nodes then accept the new tag or attributes. A write that is refused earlier is not lost.
+    if (build.has_model_tag() && ServesAnyTag(*entry) &&
+        (FindCurrentVersion(*entry, build.model_tag()) == 0 || !build.added_attributes().empty())) {
+      leader_.AcknowledgeChanges().IgnoreError();
+    }
     return entry->last_reserved_version();
   }
 

@@ -190,7 +190,7 @@ absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
   return absl::OkStatus();
 }
 
-absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
+absl::Status UnloadVersion(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
   if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   const bool is_pending = tag.pending_version() == version;
@@ -199,9 +199,12 @@ absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
   if (tag.canary_version() == version) {
     tag.clear_canary_version();
     index.set_epoch(index.epoch() + 1);
-  } else if (!is_pending && std::ranges::count(ListLoadedVersions(index), version) != 0) {
+  } else if (tag.current_version() == version) {
     return absl::FailedPreconditionError(absl::StrFormat(
-        "version %d of index \"%s\" is not a canary and is not loading", version, index.name()));
+        "version %d of index \"%s\" is serving, and is not a canary", version, index.name()));
+  } else if (!is_pending && tag.previous_version() == version) {
+    tag.clear_previous_version();
+    index.set_epoch(index.epoch() + 1);
   }
   // The build may not have requested its publication yet, as while a canary is loading.
   const pb::VersionRecord& record = index.versions().at(version);
@@ -569,7 +572,7 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   if (!v1::PublishMode_IsValid(request.mode())) {
     return absl::InvalidArgumentError(absl::StrCat("mode ", request.mode(), " is unknown"));
   }
-  if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return UnloadCanary(index, version);
+  if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return UnloadVersion(index, version);
   RETURN_IF_ERROR(
       CheckWritesAreRetained(index, version, GetSummary(index, version).base_revision()));
   if (std::ranges::count(ListLoadedVersions(index), version) == 0) {
