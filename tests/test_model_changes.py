@@ -116,7 +116,7 @@ def test_upsert_reaches_only_the_versions_of_its_space(cluster, upserted_count):
     assert "not in the embedding space" in build.stderr
     build = build_export(cluster, index, IDS, new_vectors, allow_space_change=True, check=False)
     assert f"version 3 lacks {upserted_count} rows" in build.stderr
-    cluster.connect_admin().publish(index, 3, allow_space_change=True, allow_missing_upserts=True)
+    cluster.run("publish", index, 3, allow_space_change=True, allow_missing_upserts=True)
     assert_vectors(client, index, IDS, new_vectors)
 
     new_vectors[-50:] = embed(2, IDS[-50:], edition=1)

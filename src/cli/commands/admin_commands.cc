@@ -189,6 +189,7 @@ void AddPublishCommand(CommandLine& command_line, v1::PublishMode mode, const st
       "--allow-space-change", [&request] { request.set_allow_space_change(true); },
       "Accept another embedding space than the served version has");
   AddAllowSchemaChangeFlag(command, request);
+  AddAllowMissingUpsertsFlag(command, request);
 }
 
 void AddVersionCommands(CommandLine& command_line) {
@@ -196,7 +197,7 @@ void AddVersionCommands(CommandLine& command_line) {
   AddPublishCommand(command_line, v1::PUBLISH_MODE_LOAD, "load",
                     "Load a version as a canary, for the queries that name it");
   AddPublishCommand(command_line, v1::PUBLISH_MODE_UNLOAD, "unload",
-                    "Undo load, or stop the publication of a loading version");
+                    "Unload a canary or the previous version, or stop a publication");
   auto [rollback, rollback_request] = AddIndexCall<&Admin::Rollback, v1::RollbackRequest>(
       command_line, "rollback", "Serve the previous version, and hold automatic publication");
   rollback.add_option("--model-tag", *rollback_request.mutable_model_tag());

@@ -110,8 +110,8 @@ void Compactor::TrackCompactions(const pb::IndexRecord& index, IndexWriteReport&
     CompactionCandidate& candidate = candidates[key];
     candidate.vector_count = summary.vector_count();
     candidate.is_canary = index.tags().at(summary.model_tag()).canary_version() == version;
-    candidate.is_expendable = attempts.has_failed &&
-                              FindCurrentVersion(index, summary.model_tag()) != version;
+    candidate.is_expendable =
+        attempts.has_failed && FindCurrentVersion(index, summary.model_tag()) != version;
     candidate.expired_revision_count =
         std::max(index.expired_revision(), summary.base_revision()) - summary.base_revision();
     if (attempts.build_version != 0) {
