@@ -86,12 +86,16 @@ TEST(LogRepairTest, KeepsEveryIntactWriteForReadersAtAnyRevision) {
     std::set<uint64_t> expected_ids;
     for (size_t segment = 0; segment < kSegmentCount; ++segment) {
       const uint32_t fault = random() % 6;
-      if (fault == 0) ASSERT_OK(log.store->Delete(log.GetKey(segment)));
+      if (fault == 0) {
+        ASSERT_OK(log.store->Delete(log.GetKey(segment)));
+      }
       if (fault == 1) log.FlipBit(segment, 0);
       if (fault == 2) log.FlipBit(segment, kSegmentHeaderBytes);
       if (fault > 2) expected_ids.insert({2 * segment + 1, 2 * segment + 2});
     }
-    if (seed % 3 == 0) ASSERT_OK(log.store->DeleteAll("log/items/start"));
+    if (seed % 3 == 0) {
+      ASSERT_OK(log.store->DeleteAll("log/items/start"));
+    }
 
     ASSERT_OK_AND_ASSIGN(const FilledGaps gaps, log.Repair({kHeadRevision, true}));
     uint64_t lost_count = 0;

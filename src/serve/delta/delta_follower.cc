@@ -66,6 +66,7 @@ v1::VersionWriteStats DeltaFollower::GetStats() const {
   stats.set_is_stale(!subscription_->CheckFreshness().ok());
   stats.set_memory_bytes(GetMemoryBytes());
   stats.set_written_row_count(snapshot->written_count);
+  stats.set_applied_call_count(subscription_->GetAppliedRecordCount());
   uint64_t updated_count = 0;
   for (const ColumnUpdates& updates : snapshot->updates) {
     updated_count = std::max(updated_count, updates.updated_row_count());
