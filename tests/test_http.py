@@ -184,6 +184,12 @@ def test_invalid_requests_get_an_error(call, path, body, expected_status, expect
     assert expected_text in error["message"]
 
 
+def test_body_with_too_many_values_is_refused_by_the_name_of_its_field(call):
+    status, error = call("items/search", SEARCH | {"exclude_ids": [0] * 4_000_000})
+    assert status == 400
+    assert "exclude_ids" in error["message"]
+
+
 def test_write_error_states_its_outcome(call):
     status, error = call("items/delete", {"ids": [1, 1], "request_id": "a"}, TOKENS["write"])
     assert (status, error["is_outcome_unknown"]) == (400, False)

@@ -484,6 +484,19 @@ def test_tokens_rotate_with_one_restart_at_a_time(start_cluster, secured):
     assert "UNAUTHENTICATED" in run_search(TOKENS).stderr
 
 
+def test_text_of_an_input_forges_no_line_of_a_log_or_a_terminal(secured, tmp_path):
+    cluster = secured.cluster
+    path = tmp_path / "rows\nFORGED\x1b[2K.jsonl"
+    path.write_text('{"id": 1, "note\\nFORGED\\u001b[2K": 1}\n')
+    process = cluster.run("build", "forged", "--input", path, "--metric", "l2", check=False)
+    texts = [process.stdout + process.stderr, cluster.run("builds").stdout]
+    texts += [cluster.read_log(log.parent.name) for log in cluster.directory.glob("*/log")]
+    assert "FORGED" in texts[0]
+    for text in texts:
+        assert "\nFORGED" not in text
+        assert "\x1b" not in text
+
+
 def test_logs_status_and_command_lines_contain_no_secret(secured):
     cluster = secured.cluster
     exchange_frames(secured, encode_hello(WRONG_TOKEN))

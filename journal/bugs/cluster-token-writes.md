@@ -9,4 +9,4 @@ Found by a review, and reproduced by an independent test (models).
 **Fix.** An append needs the cluster token and the write token, so controllers need the latter too. Nodes of 0.5.0 do not send it, so the leader accepts appends without
 it while such a node is registered in etcd, to which workers have no access. Workers get only the cluster token. They can still write to the object store, and so to the log in it.
 
-**Tests.** `LogServiceTest.AnAppendNeedsTheWriteTokenOnceAllNodesSendIt`, and `tests/test_kubernetes.py`.
+**Tests.** `LogServiceTest.AnAppendNeedsTheWriteTokenOnceAllNodesSendIt`, `tests/test_deployment_credentials.py` and `tests/test_kubernetes.py`.
