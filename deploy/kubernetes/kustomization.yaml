@@ -5,7 +5,7 @@ kind: Kustomization
 namespace: flashvec
 resources: [controller.yaml, node.yaml, worker.yaml]
 images:
-  - { name: flashvec, newName: registry.example.com/flashvec, newTag: 0.5.0 }
+  - { name: flashvec, newName: registry.example.com/flashvec, newTag: 0.6.0 }
 # A change of the file restarts the pods, one at a time.
 configMapGenerator:
   - { name: flashvec-config, files: [cluster.toml] }
