@@ -16,6 +16,7 @@ namespace {
 
 // The leader holds a poll for half a second, and a response can have 80 MiB.
 constexpr Duration kPollTimeout = std::chrono::seconds(3);
+constexpr Duration kReportTimeout = std::chrono::seconds(1);
 
 absl::Status CreateNoControllerError() {
   return absl::FailedPreconditionError(
@@ -142,6 +143,21 @@ absl::StatusOr<pb::PollLogsResponse> LogClient::PollLogs(const pb::PollLogsReque
   for (const auto& attempt : attempts) {
     if (attempt->controller_index != index) attempt->context.TryCancel();
   }
+  return response;
+}
+
+absl::StatusOr<pb::ReportLoadResponse> LogClient::ReportLoad(const pb::FollowerLoad& load,
+                                                             const std::stop_token& stop_token) {
+  if (stubs_.empty()) return CreateNoControllerError();
+  std::unique_lock lock(mutex_);
+  const size_t index = leader_index_;
+  lock.unlock();
+
+  grpc::ClientContext context;
+  SetCallTimeout(context, kReportTimeout);
+  const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
+  pb::ReportLoadResponse response;
+  RETURN_IF_ERROR(FromGrpcStatus(stubs_[index]->ReportLoad(&context, load, &response)));
   return response;
 }
 

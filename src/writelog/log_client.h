@@ -41,6 +41,10 @@ class LogClient {
   absl::StatusOr<pb::PollLogsResponse> PollLogs(const pb::PollLogsRequest& request,
                                                 const std::stop_token& stop_token);
 
+  // Calls the controller that has last answered as the leader. Blocks for up to a second.
+  absl::StatusOr<pb::ReportLoadResponse> ReportLoad(const pb::FollowerLoad& load,
+                                                    const std::stop_token& stop_token);
+
  private:
   struct AppendCall;
   struct Attempt;

@@ -66,6 +66,7 @@ void LogFeed::StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse
   const LeaseTime now = GetLeaseTime();
   Poll poll = {request.cursor(), now, &response, std::move(on_done)};
   const std::lock_guard lock(mutex_);
+  if (!request.reports_load()) last_poll_without_load_reports_ = now;
   followers_.erase(request.follower_id());
   if (!request.reports().empty()) followers_[request.follower_id()] = {now, request.reports()};
   if (poll.cursor.feed_id() == feed_id_ &&
@@ -131,6 +132,11 @@ void LogFeed::WaitForReports(size_t follower_count, TimePoint deadline) {
   follower_added_.WaitUntil(lock, {}, deadline, [&] {
     return !stop_error_.ok() || reporting_followers_.size() >= follower_count;
   });
+}
+
+bool LogFeed::HasFollowerWithoutLoadReports() const {
+  const std::lock_guard lock(mutex_);
+  return last_poll_without_load_reports_ > GetLeaseTime() - kReportLifetime;
 }
 
 pb::LogReport LogFeed::GetReport(const std::string& index) const {

@@ -44,6 +44,8 @@ class LogFeed {
 
   // The combination of the recent reports about `index`.
   pb::LogReport GetReport(const std::string& index) const;
+  // Whether a node of release 0.5.0, which reports its load only that way, has polled recently.
+  bool HasFollowerWithoutLoadReports() const;
   // Returns once `follower_count` followers have reported to this feed, at `deadline` or at Stop.
   void WaitForReports(size_t follower_count, TimePoint deadline);
 
@@ -86,6 +88,7 @@ class LogFeed {
   // Those that have polled after their first response, and so know that the leader is new.
   std::set<uint64_t> reporting_followers_;
   SteadyConditionVariable follower_added_;
+  LeaseTime last_poll_without_load_reports_ = LeaseTime::min();
   // Copying a segment for every node must not delay the next commit.
   ThreadPool response_pool_{4};
 };

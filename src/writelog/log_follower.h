@@ -11,7 +11,7 @@
 #include <absl/status/status.h>
 
 #include "catalog/replication/lease_clock.h"
-#include "flashvec/internal/write_log.pb.h"
+#include "flashvec/internal/log_service.pb.h"
 
 namespace flashvec {
 
@@ -52,6 +52,17 @@ class LogSubscription {
   virtual absl::Status GetError() const = 0;
 };
 
+// The RAM that the subscriptions of a node apply their records to. Called on one thread.
+class WriteMemoryBudget {
+ public:
+  virtual ~WriteMemoryBudget() = default;
+
+  // Sets `free_bytes`, `delta_count` and `row_share` for the indexes of `load`.
+  virtual void AddMemoryLimits(pb::FollowerLoad& load) = 0;
+  // Replaces the earlier ones.
+  virtual void ReserveMemory(const pb::RunningCompactions& compactions) = 0;
+};
+
 // Thread-safe.
 class LogFollower {
  public:
@@ -64,6 +75,10 @@ class LogFollower {
   // that text. Writes that it has already accepted are still delivered. Does no I/O, and may be
   // called from a callback.
   virtual void SetWriteRefusal(const std::string& index, std::string reason) = 0;
+
+  // The leader delays the writes that may not fit `budget`. Null detaches it, and waits for its
+  // running call.
+  virtual void SetMemoryBudget(WriteMemoryBudget* budget) = 0;
 };
 
 }  // namespace flashvec

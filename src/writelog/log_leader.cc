@@ -1,6 +1,7 @@
 #include "writelog/log_leader.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -24,13 +25,17 @@ constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
 constexpr Duration kReportTimeout = std::chrono::seconds(2);
 // Of logs that are written at once.
 constexpr size_t kMaxThreadCount = 128;
+// Of all logs.
 constexpr size_t kMaxQueuedBytes = size_t{256} << 20;
-// A segment ends with the call that reaches one of these. They bound what the nodes receive before
-// they can report a backlog.
+// A segment ends with the call that reaches one of these.
 constexpr size_t kSegmentRowCount = 20'000;
 constexpr size_t kSegmentBytes = size_t{16} << 20;
 
 absl::Status CreateStoppedError() { return absl::UnavailableError("the leader's term has ended"); }
+
+bool DoesIndexExist(const pb::IndexRecord& record) {
+  return !record.name().empty() && !IsDropped(record);
+}
 
 // Whether no served version needs the objects that the log has lost.
 bool MayContinueLog(const pb::IndexRecord& index, const LogEnd& end) {
@@ -79,6 +84,15 @@ class LogService final : public pb::LogService::CallbackService {
       leader.StartPoll(*request, *response, [reactor](const absl::Status& status) {
         reactor->Finish(ToGrpcStatus(status));
       });
+    });
+  }
+
+  grpc::ServerUnaryReactor* ReportLoad(grpc::CallbackServerContext* context,
+                                       const pb::FollowerLoad* request,
+                                       pb::ReportLoadResponse* response) override {
+    return StartCall(*context, [&](LogLeader& leader, grpc::ServerUnaryReactor* reactor) {
+      *response = leader.AcceptLoadReport(*request);
+      reactor->Finish(grpc::Status::OK);
     });
   }
 
@@ -154,11 +168,12 @@ void LogLeader::StartAppend(pb::AppendRequest request, const AppendCallback& on_
     const std::lock_guard lock(mutex_);
     if (is_stopped_) return CreateStoppedError();
     Log& log = GetLog(request.index());
-    if (log.queued_bytes >= kMaxQueuedBytes) {
+    // Only the indexes with more than an equal share of the limit are turned away.
+    if (queued_bytes_ >= kMaxQueuedBytes && log.queued_bytes >= kMaxQueuedBytes / logs_.size()) {
       return absl::UnavailableError(absl::StrCat(log.queued_bytes, " bytes of writes to index ",
                                                  request.index(), " are already waiting"));
     }
-    log.queued_bytes += byte_count;
+    CountQueuedBytes(log, static_cast<int64_t>(byte_count));
     log.calls.push_back({std::move(request), byte_count, deadline, on_done});
     ScheduleLog(log);
     return absl::OkStatus();
@@ -170,55 +185,129 @@ void LogLeader::StartPoll(const pb::PollLogsRequest& request, pb::PollLogsRespon
                           LogFeed::PollCallback on_done) {
   feed_.StartPoll(request, response, std::move(on_done));
   const std::lock_guard lock(mutex_);
-  for (Log* log : std::exchange(delayed_logs_, {})) ScheduleLog(*log);
+  ScheduleDelayedLogs();
+}
+
+pb::ReportLoadResponse LogLeader::AcceptLoadReport(const pb::FollowerLoad& load) {
+  pb::ReportLoadResponse response;
+  const std::lock_guard lock(mutex_);
+  account_.AddReport(load, Clock::now());
+  ScheduleDelayedLogs();
+  if (compaction_state_) *response.mutable_compactions() = compaction_state_->running_compactions;
+  return response;
+}
+
+void LogLeader::SetCompactionState(CompactionState state) {
+  const std::lock_guard lock(mutex_);
+  compaction_state_ = std::move(state);
+}
+
+void LogLeader::CountQueuedBytes(Log& log, int64_t change) {
+  log.queued_bytes += change;
+  queued_bytes_ += change;
+}
+
+void LogLeader::ScheduleDelayedLogs() {
+  for (Log* log : std::exchange(delayed_logs_, {})) {
+    log->is_delayed = false;
+    ScheduleLog(*log);
+  }
 }
 
 void LogLeader::ScheduleLog(Log& log) {
-  if (is_stopped_ || log.is_scheduled || (log.calls.empty() && !log.needs_refresh)) return;
-  const bool may_append = !feed_.GetReport(log.stored.index()).is_behind();
-  if (!may_append) delayed_logs_.insert(&log);
-  if (!may_append && !log.needs_refresh) return;
+  if (is_stopped_ || log.is_scheduled) return;
+  Batch batch = TakeBatch(log);
+  if (batch.calls.empty() && !log.calls.empty() && !std::exchange(log.is_delayed, true)) {
+    delayed_logs_.push_back(&log);
+  }
+  if (batch.calls.empty() && !log.needs_refresh) return;
   log.is_scheduled = true;
-  pool_.PostTask([this, &log, may_append] { ProcessLog(log, may_append); });
+  pool_.PostTask(
+      [this, &log, batch = std::move(batch)]() mutable { ProcessLog(log, std::move(batch)); });
 }
 
-std::vector<LogLeader::QueuedCall> LogLeader::TakeBatch(Log& log) {
-  std::vector<QueuedCall> batch;
+absl::Status LogLeader::GetMemoryRefusal(const std::string& index) const {
+  const std::string refusal = feed_.GetReport(index).refusal();
+  return refusal.empty() ? absl::OkStatus() : absl::ResourceExhaustedError(refusal);
+}
+
+absl::Status LogLeader::CheckUpsertLimit(const pb::AppendRequest& request) const {
+  if (!compaction_state_ || request.record().kind() != pb::WRITE_KIND_UPSERT) {
+    return absl::OkStatus();
+  }
+  const auto& refusals = compaction_state_->upsert_refusals;
+  const auto refusal = refusals.find({request.index(), request.record().model_tag()});
+  return refusal == refusals.end() ? absl::OkStatus()
+                                   : absl::ResourceExhaustedError(refusal->second);
+}
+
+LogLeader::Batch LogLeader::TakeBatch(Log& log) {
+  if (log.calls.empty()) return {};
+  const std::string& index = log.stored.index();
+  const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
+  Batch batch = {.is_probe = !log.refresh_status.ok() || !DoesIndexExist(*record)};
+  const absl::Status memory_refusal = GetMemoryRefusal(index);
+  const TimePoint now = Clock::now();
+  // No node follows a log before its first write.
+  const bool may_admit = !feed_.GetReport(index).is_behind() &&
+                         (!record->has_writes() || account_.HasReport(index, now) ||
+                          feed_.HasFollowerWithoutLoadReports());
   size_t row_count = 0;
   size_t byte_count = 0;
   while (!log.calls.empty() && row_count < kSegmentRowCount && byte_count < kSegmentBytes) {
-    const QueuedCall& call = batch.emplace_back(std::move(log.calls.front()));
+    const pb::AppendRequest& request = log.calls.front().request;
+    const absl::Status refusal = memory_refusal.ok() ? CheckUpsertLimit(request) : memory_refusal;
+    if (batch.calls.empty()) batch.refusal = refusal;
+    if (refusal != batch.refusal) break;
+    const bool needs_admission = !batch.is_probe && refusal.ok() && !request.is_lookup();
+    if (needs_admission &&
+        !(may_admit && account_.TryAdmit(index, EstimateWriteCost(request.record()), now))) {
+      break;
+    }
+    row_count += request.record().ids_size();
+    byte_count += batch.calls.emplace_back(std::move(log.calls.front())).byte_count;
     log.calls.pop_front();
-    row_count += call.request.record().ids_size();
-    byte_count += call.byte_count;
   }
-  log.queued_bytes -= byte_count;
+  CountQueuedBytes(log, -static_cast<int64_t>(byte_count));
   return batch;
 }
 
-void LogLeader::ProcessLog(Log& log, bool may_append) {
+void LogLeader::ProcessLog(Log& log, Batch batch) {
   std::unique_lock writer_lock(log.writer_mutex);
   std::unique_lock lock(mutex_);
   const bool needs_refresh = std::exchange(log.needs_refresh, false) && !is_stopped_;
-  std::vector<QueuedCall> batch;
-  if (may_append) batch = TakeBatch(log);
   lock.unlock();
 
   if (needs_refresh) RefreshLog(log).IgnoreError();
-  std::vector<absl::StatusOr<uint64_t>> results;
-  if (!batch.empty()) results = AppendBatch(log, batch);
+  const absl::Status status = batch.calls.empty() ? absl::OkStatus() : PrepareAppend(log);
+  std::vector<QueuedCall> returned_calls;
+  if (batch.is_probe && status.ok()) returned_calls.swap(batch.calls);
+  std::vector<absl::StatusOr<uint64_t>> results(batch.calls.size());
+  if (!status.ok()) std::ranges::fill(results, status);
+  if (status.ok() && !batch.calls.empty()) results = AppendBatch(log, batch);
+  lock.lock();
+  account_.FinishCommit(log.stored.index(), log.writer ? log.writer->head_revision() : 0,
+                        Clock::now());
+  lock.unlock();
   PublishHead(log);
   writer_lock.unlock();
 
   const bool has_lease = GetLeaseTime() - kLeaseDuration < feed_.GetConfirmationTime();
   const absl::Status leadership =
-      batch.empty() || has_lease ? absl::OkStatus() : ConfirmLeadership();
-  for (size_t i = 0; i < batch.size(); ++i) {
-    batch[i].on_done(leadership.ok() ? results[i] : MarkOutcomeUnknown(leadership));
+      batch.calls.empty() || has_lease ? absl::OkStatus() : ConfirmLeadership();
+  for (size_t i = 0; i < batch.calls.size(); ++i) {
+    batch.calls[i].on_done(leadership.ok() ? results[i] : MarkOutcomeUnknown(leadership));
   }
   lock.lock();
+  for (QueuedCall& call : std::views::reverse(returned_calls)) {
+    CountQueuedBytes(log, static_cast<int64_t>(call.byte_count));
+    log.calls.push_front(std::move(call));
+  }
   log.is_scheduled = false;
   ScheduleLog(log);
+  if (!is_stopped_) return;
+  lock.unlock();
+  FailQueuedCalls(TimePoint::max(), CreateStoppedError());
 }
 
 absl::Status LogLeader::OpenWriter(Log& log) {
@@ -348,7 +437,7 @@ absl::Status LogLeader::PrepareAppend(Log& log) {
   RETURN_IF_ERROR(OpenWriter(log));
   const std::string& index = log.stored.index();
   const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
-  if (record->name().empty() || IsDropped(*record)) {
+  if (!DoesIndexExist(*record)) {
     return absl::NotFoundError(absl::StrCat("index ", index, " does not exist"));
   }
   if (!record->has_writes()) {
@@ -363,26 +452,22 @@ absl::Status LogLeader::PrepareAppend(Log& log) {
   return catalog_->EnableWrites(index);
 }
 
-std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log,
-                                                             std::span<QueuedCall> batch) {
+std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log, Batch& batch) {
   const std::string& index = log.stored.index();
-  const absl::Status status = PrepareAppend(log);
   std::vector<absl::StatusOr<uint64_t>> results(
-      batch.size(),
-      status.ok() ? absl::NotFoundError(absl::StrCat("index ", index, " was dropped")) : status);
-  if (!status.ok()) return results;
-
+      batch.calls.size(), absl::NotFoundError(absl::StrCat("index ", index, " was dropped")));
   const uint64_t dropped_version = catalog_->GetIndexRecord(index)->last_dropped_version();
   std::vector<pb::AppendRequest> requests;
   std::vector<size_t> positions;
-  for (size_t i = 0; i < batch.size(); ++i) {
-    if (!batch[i].request.is_lookup() && batch[i].request.version() <= dropped_version) continue;
-    requests.push_back(std::move(batch[i].request));
+  for (size_t i = 0; i < batch.calls.size(); ++i) {
+    pb::AppendRequest& request = batch.calls[i].request;
+    if (!request.is_lookup() && request.version() <= dropped_version) continue;
+    requests.push_back(std::move(request));
     positions.push_back(i);
   }
-  const std::string refusal = feed_.GetReport(index).refusal();
-  const auto revisions = log.writer->AppendCalls(
-      requests, refusal.empty() ? absl::OkStatus() : absl::ResourceExhaustedError(refusal));
+  // A new leader has meanwhile waited for the reports of further nodes.
+  batch.refusal.Update(GetMemoryRefusal(index));
+  const auto revisions = log.writer->AppendCalls(requests, batch.refusal);
   for (size_t i = 0; i < positions.size(); ++i) {
     results[positions[i]] = revisions[i];
     if (IsOutcomeUnknown(revisions[i].status())) log.may_be_outdated = true;
@@ -397,6 +482,10 @@ void LogLeader::PublishHead(Log& log) {
     heads_.RaiseHead(log.stored.index(), log.writer->head_revision());
     log.head_revision = std::max(log.head_revision.load(), log.writer->head_revision());
     update.set_segment(log.writer->TakeNewestSegment());
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    account_.ObserveHead(log.stored.index(), log.head_revision);
   }
   update.set_index(log.stored.index());
   update.set_head_revision(log.head_revision);
@@ -438,7 +527,7 @@ void LogLeader::FailQueuedCalls(TimePoint max_deadline, const absl::Status& erro
       if (call.deadline > max_deadline) {
         log.calls.push_back(std::move(call));
       } else {
-        log.queued_bytes -= call.byte_count;
+        CountQueuedBytes(log, -static_cast<int64_t>(call.byte_count));
         failed_calls.push_back(std::move(call));
       }
     }
@@ -462,9 +551,9 @@ bool LogLeader::NeedsRefresh(const Log& log) const {
 
 void LogLeader::MaintainLogs() {
   feed_.SendHeartbeats();
-  FailQueuedCalls(Clock::now(),
-                  absl::DeadlineExceededError("the write has waited for the object store, or for "
-                                              "nodes that are applying earlier writes"));
+  FailQueuedCalls(Clock::now(), absl::DeadlineExceededError(
+                                    "the write has waited for the object store, or for "
+                                    "nodes to apply earlier writes and report their RAM"));
   const std::vector<std::string> indexes = catalog_->ListIndexesWithWrites();
   const std::lock_guard lock(mutex_);
   for (const std::string& index : indexes) {

@@ -15,7 +15,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -26,10 +25,12 @@
 #include "rpc/grpc/leader_scoped.h"
 #include "rpc/security.h"
 #include "util/periodic_thread.h"
+#include "writelog/compaction_state.h"
 #include "writelog/head_record.h"
 #include "writelog/log_feed.h"
 #include "writelog/log_repair.h"
 #include "writelog/log_writer.h"
+#include "writelog/write_account.h"
 
 namespace flashvec {
 
@@ -76,6 +77,9 @@ class LogLeader {
   void StartAppend(pb::AppendRequest request, const AppendCallback& on_done);
   void StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse& response,
                  LogFeed::PollCallback on_done);
+  pb::ReportLoadResponse AcceptLoadReport(const pb::FollowerLoad& load);
+  // Replaces the earlier one.
+  void SetCompactionState(CompactionState state);
 
   // Makes the log empty if `index` has one and is dropped. Blocks.
   absl::Status DiscardRecordsIfDropped(const std::string& index);
@@ -98,6 +102,14 @@ class LogLeader {
     AppendCallback on_done;
   };
 
+  struct Batch {
+    std::vector<QueuedCall> calls;
+    // For those that do not repeat a committed call.
+    absl::Status refusal;
+    // The log is expected to fail them. If it opens, they return to the queue for their admission.
+    bool is_probe = false;
+  };
+
   struct Log {
     Log(ObjectStore& store, const std::string& index) : stored(store, index) {}
 
@@ -108,6 +120,7 @@ class LogLeader {
     size_t queued_bytes = 0;
     bool needs_refresh = false;
     bool is_scheduled = false;
+    bool is_delayed = false;
     // Of the last refresh.
     absl::Status refresh_status;
 
@@ -123,15 +136,20 @@ class LogLeader {
     std::atomic<bool> may_be_outdated = true;
   };
 
-  // These three require `mutex_`.
+  // These require `mutex_`.
   Log& GetLog(const std::string& index);
   void ScheduleLog(Log& log);
-  static std::vector<QueuedCall> TakeBatch(Log& log);
+  void ScheduleDelayedLogs();
+  // Returns no calls if the first must wait.
+  Batch TakeBatch(Log& log);
+  absl::Status CheckUpsertLimit(const pb::AppendRequest& request) const;
+  void CountQueuedBytes(Log& log, int64_t change);
 
   absl::StatusOr<Log*> LockAndGetLog(const std::string& index);
   bool NeedsRefresh(const Log& log) const;
   absl::StatusOr<LogEnd> FindEnd(const Log& log, const pb::IndexRecord& record);
-  void ProcessLog(Log& log, bool may_append);
+  absl::Status GetMemoryRefusal(const std::string& index) const;
+  void ProcessLog(Log& log, Batch batch);
   void FailQueuedCalls(TimePoint max_deadline, const absl::Status& error);
   absl::Status ConfirmLeadership();
   void MaintainLogs();
@@ -141,7 +159,7 @@ class LogLeader {
   absl::Status RefreshLog(Log& log, bool accepts_loss = false);
   absl::Status OpenLog(Log& log, bool accepts_loss);
   absl::Status PrepareAppend(Log& log);
-  std::vector<absl::StatusOr<uint64_t>> AppendBatch(Log& log, std::span<QueuedCall> batch);
+  std::vector<absl::StatusOr<uint64_t>> AppendBatch(Log& log, Batch& batch);
   void PublishHead(Log& log);
 
   ObjectStore& store_;
@@ -154,8 +172,11 @@ class LogLeader {
   std::mutex mutex_;
   bool is_stopped_ = false;
   std::map<std::string, Log> logs_;
-  // Those whose calls wait for a node that is behind.
-  std::set<Log*> delayed_logs_;
+  size_t queued_bytes_ = 0;
+  // Those whose calls wait for their admission, longest first.
+  std::vector<Log*> delayed_logs_;
+  WriteAccount account_;
+  std::optional<CompactionState> compaction_state_;
 
   ThreadPool pool_;
   // Separate threads, so that a stalled etcd delays no heartbeat.

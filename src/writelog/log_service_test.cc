@@ -3,6 +3,7 @@
 #include <future>
 #include <mutex>
 #include <numeric>
+#include <optional>
 #include <thread>
 
 #include <absl/synchronization/notification.h>
@@ -158,6 +159,16 @@ class LogServiceTest : public ::testing::Test {
   const std::unique_ptr<LogClient> client_ =
       LogClient::Create({first_.server->address(), second_.server->address()}, *security_).value();
   PollingFollower follower_{store_, *client_};
+  // Stands for a node that applies every write at once.
+  std::optional<PeriodicThread> idle_node_{
+      std::in_place, std::chrono::milliseconds(10), [this] {
+        pb::FollowerLoad load;
+        (*load.mutable_indexes())["items"].set_applied_revision(UINT64_MAX);
+        for (Controller* controller : {&first_, &second_}) {
+          const auto leader = controller->leader.Get();
+          if (leader.ok()) (*leader)->AcceptLoadReport(load);
+        }
+      }};
 };
 
 TEST_F(LogServiceTest, DeliversConcurrentWritesOnceAndInOrderAcrossLeaders) {
@@ -281,6 +292,40 @@ TEST_F(LogServiceTest, DelaysWritesWhileAFollowerIsBehind) {
   is_blocked = false;
   EXPECT_EQ(Append(CreateDeleteCall(id, id, 10'000)).value(), id);
   EXPECT_EQ(subscriber.WaitForIds(id).back(), id);
+}
+
+TEST_F(LogServiceTest, ANewLeaderAdmitsNoWriteWithoutALoadReport) {
+  idle_node_.reset();
+  StartTerm(first_);
+  EXPECT_FALSE(Append(CreateDeleteCall(2, 2), std::chrono::seconds(3)).ok());
+  EXPECT_EQ(StoredLog(store_, "items").ReadHead().value().end.revision, 1);
+  Subscriber subscriber(follower_);
+  EXPECT_EQ(AppendId(2).value(), 2);
+}
+
+TEST_F(LogServiceTest, AFollowerOfTheReleaseWithoutLoadReportsKeepsWritesGoing) {
+  idle_node_.reset();
+  StartTerm(first_);
+  const PeriodicThread old_node(std::chrono::milliseconds(10),
+                                [this] { client_->PollLogs({}, {}).IgnoreError(); });
+  EXPECT_EQ(AppendId(2).value(), 2);
+}
+
+TEST_F(LogServiceTest, RefusesOnlyTheUpsertsOfATagThatAwaitsItsCompaction) {
+  leaders_.back()->SetCompactionState({.upsert_refusals = {{{"items", "old"}, "too many rows"}}});
+  const auto upsert_row = [&](uint64_t id, const std::string& model_tag) {
+    pb::AppendRequest call = CreateDeleteCall(id, id);
+    call.mutable_record()->set_kind(pb::WRITE_KIND_UPSERT);
+    call.mutable_record()->set_model_tag(model_tag);
+    call.mutable_record()->set_dimension(1);
+    call.mutable_record()->add_vectors(1);
+    return Append(std::move(call));
+  };
+  EXPECT_THAT(upsert_row(2, "old"), IsError(StatusCode::kResourceExhausted, "too many rows"));
+  EXPECT_EQ(upsert_row(3, "new").value(), 2);
+  EXPECT_EQ(AppendId(4).value(), 3);
+  leaders_.back()->SetCompactionState({});
+  EXPECT_EQ(upsert_row(2, "old").value(), 4);
 }
 
 TEST_F(LogServiceTest, ASubscriptionStopsAtAMissingSegmentUntilItReturns) {

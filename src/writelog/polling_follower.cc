@@ -7,9 +7,9 @@
 #include <spdlog/spdlog.h>
 
 #include "util/parallel.h"
-#include "util/random_id.h"
 #include "writelog/freshness_tracker.h"
 #include "writelog/log_cursor.h"
+#include "writelog/write_cost.h"
 
 namespace flashvec {
 namespace {
@@ -19,8 +19,10 @@ constexpr Duration kPollRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kReadRetryDelay = std::chrono::milliseconds(500);
 // The store is read once the leader's last observation is this old. It is normally under 1.5 s.
 constexpr Duration kMaxObservationAge = std::chrono::seconds(3);
-// Writes are delayed while the received ones would take longer than this to apply.
-constexpr double kMaxBacklogSeconds = 0.2;
+// The speed of a subscription is a moving average over about this many bytes of WriteCost, and
+// starts at that of upserts.
+constexpr double kSpeedWindowBytes = 4 << 20;
+constexpr double kInitialSecondsPerByte = 20e-9;
 constexpr size_t kMaxReceivedBytes = size_t{128} << 20;
 constexpr uint64_t kMaxAppliedRowCount = 10'000;
 constexpr size_t kStoreThreadCount = 16;
@@ -55,8 +57,9 @@ struct PollingFollower::Subscription : std::enable_shared_from_this<Subscription
   bool is_delivering = false;
   absl::Status error;
   TimePoint retry_time;
-  // A moving average over about kMaxAppliedRowCount rows.
-  double seconds_per_row = kMaxBacklogSeconds / kMaxAppliedRowCount;
+  // From the start, an error or a loss of freshness until the subscription is near the head.
+  bool is_catching_up = true;
+  double seconds_per_byte = kInitialSecondsPerByte;
 };
 
 class PollingFollower::SubscriptionHandle final : public LogSubscription {
@@ -123,6 +126,8 @@ PollingFollower::PollingFollower(ObjectStore& store, LogClient& client,
     : store_(store),
       client_(client),
       read_recorded_head_(std::move(read_recorded_head)),
+      reported_thread_count_(GetAvailableCpuCount() / 2),
+      reporter_(client, [this] { return MeasureLoad(); }),
       apply_pool_(std::max<size_t>(GetAvailableCpuCount(), 4)),
       store_pool_(kStoreThreadCount),
       maintenance_thread_(kMaintenanceInterval, [this] { MaintainLogs(); }),
@@ -220,7 +225,6 @@ void PollingFollower::MaintainLogs() {
 void PollingFollower::UpdateLog(Log& log) {
   const LeaseTime now = GetLeaseTime();
   uint64_t min_applied_revision = UINT64_MAX;
-  bool is_behind = false;
   for (const std::shared_ptr<Subscription>& subscription : log.subscriptions) {
     const uint64_t revision = subscription->applied_revision;
     min_applied_revision = std::min(min_applied_revision, revision);
@@ -232,10 +236,10 @@ void PollingFollower::UpdateLog(Log& log) {
     if (is_fresh && is_near_head && !subscription->has_caught_up.exchange(true)) {
       NotifyStateChange(subscription);
     }
-    // One that answers no queries does not delay the writes.
-    if (const auto next = log.FindSegment(revision); is_fresh && next != log.segments.end()) {
-      const auto row_count = static_cast<double>(log.received_row_count - next->second.first_row);
-      is_behind |= row_count * subscription->seconds_per_row > kMaxBacklogSeconds;
+    const bool is_catching_up = !subscription->error.ok() || !subscription->has_caught_up ||
+                                (!is_near_head && (subscription->is_catching_up || !is_fresh));
+    if (std::exchange(subscription->is_catching_up, is_catching_up) != is_catching_up) {
+      reporter_.NotifyProgress();
     }
     StartDelivery(subscription);
   }
@@ -244,8 +248,28 @@ void PollingFollower::UpdateLog(Log& log) {
     log.segment_bytes -= log.segments.begin()->second.byte_count;
     log.segments.erase(log.segments.begin());
   }
-  if (std::exchange(log.is_behind, is_behind) != is_behind) poll_cancellation_.request_stop();
-  if (is_behind || log.head_revision > log.leader_revision) changed_logs_.insert(&log);
+  if (log.head_revision > log.leader_revision) changed_logs_.insert(&log);
+}
+
+pb::FollowerLoad PollingFollower::MeasureLoad() {
+  pb::FollowerLoad load;
+  load.set_follower_id(follower_id_);
+  load.set_thread_count(reported_thread_count_);
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, log] : logs_) {
+    for (const std::shared_ptr<Subscription>& subscription : log.subscriptions) {
+      pb::IndexLoad& report = (*load.mutable_indexes())[index];
+      report.set_seconds_per_byte(
+          std::max(report.seconds_per_byte(), subscription->seconds_per_byte));
+      if (subscription->is_catching_up) {
+        report.set_is_catching_up(true);
+      } else if (!report.has_applied_revision() ||
+                 subscription->applied_revision < report.applied_revision()) {
+        report.set_applied_revision(subscription->applied_revision);
+      }
+    }
+  }
+  return load;
 }
 
 void PollingFollower::NotifyStateChange(const std::shared_ptr<Subscription>& subscription) {
@@ -298,7 +322,6 @@ void PollingFollower::ApplySegments(Subscription& subscription,
                                     std::span<const std::shared_ptr<const Segment>> segments,
                                     absl::Status status) {
   std::vector<const pb::WriteRecord*> records;
-  double row_count = 0;
   for (const std::shared_ptr<const Segment>& segment : segments) {
     if (segment->message.last_lost_revision() > subscription.base_revision &&
         segment->end.revision > subscription.initial_head_revision) {
@@ -309,8 +332,9 @@ void PollingFollower::ApplySegments(Subscription& subscription,
     status = new_records.status();
     if (!status.ok()) break;
     records.insert(records.end(), new_records->begin(), new_records->end());
-    row_count += static_cast<double>(CountRows(*segment));
   }
+  WriteCost cost;
+  for (const pb::WriteRecord* record : records) cost += EstimateWriteCost(*record);
   const TimePoint start_time = Clock::now();
   if (const std::lock_guard lock(subscription.apply_mutex);
       subscription.options.apply && !records.empty()) {
@@ -319,8 +343,8 @@ void PollingFollower::ApplySegments(Subscription& subscription,
   const double seconds = ToSeconds(Clock::now() - start_time);
 
   const std::lock_guard lock(mutex_);
-  subscription.seconds_per_row = (subscription.seconds_per_row * kMaxAppliedRowCount + seconds) /
-                                 (kMaxAppliedRowCount + row_count);
+  subscription.seconds_per_byte = (subscription.seconds_per_byte * kSpeedWindowBytes + seconds) /
+                                  (kSpeedWindowBytes + cost.GetBytes());
   subscription.applied_revision = subscription.cursor.revision();
   subscription.applied_record_count += records.size();
   subscription.is_delivering = false;
@@ -338,6 +362,7 @@ void PollingFollower::ApplySegments(Subscription& subscription,
     NotifyStateChange(subscription.shared_from_this());
   }
   UpdateLog(subscription.log);
+  reporter_.NotifyProgress();
 }
 
 void PollingFollower::AddReports(bool may_have_new_leader, pb::PollLogsRequest& request) {
@@ -351,7 +376,6 @@ void PollingFollower::AddReports(bool may_have_new_leader, pb::PollLogsRequest& 
       report.set_known_revision(log->head_revision);
     }
     report.set_refusal(log->refusal);
-    report.set_is_behind(log->is_behind);
     if (report.ByteSizeLong() == 0) return true;
     (*request.mutable_reports())[log->stored.index()] = std::move(report);
     return false;
@@ -362,6 +386,7 @@ void PollingFollower::AcceptResponse(const pb::PollLogsResponse& response, bool 
   std::unique_lock lock(mutex_);
   disconnection_time_.reset();
   if (is_new_leader) {
+    reporter_.NotifyProgress();
     leader_time_ = LeaseTime::min();
     for (auto& [index, log] : logs_) {
       log.leader_revision = 0;
@@ -398,7 +423,8 @@ void PollingFollower::RecordDisconnection() {
 
 void PollingFollower::PollUntilStopped(const std::stop_token& stop_token) {
   pb::PollLogsRequest request;
-  request.set_follower_id(GenerateRandomId());
+  request.set_follower_id(follower_id_);
+  request.set_reports_load(true);
   bool has_poll_failed = true;
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {

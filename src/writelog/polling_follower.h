@@ -15,8 +15,10 @@
 #include <vector>
 
 #include "util/periodic_thread.h"
+#include "util/random_id.h"
 #include "util/steady_condition_variable.h"
 #include "util/thread_pool.h"
+#include "writelog/load_reporter.h"
 #include "writelog/log_client.h"
 #include "writelog/log_follower.h"
 #include "writelog/stored_log.h"
@@ -35,6 +37,7 @@ class PollingFollower final : public LogFollower {
 
   std::unique_ptr<LogSubscription> Subscribe(SubscriptionOptions options) override;
   void SetWriteRefusal(const std::string& index, std::string reason) override;
+  void SetMemoryBudget(WriteMemoryBudget* budget) override { reporter_.SetMemoryBudget(budget); }
 
   // Reads the head from the store, and makes sure that all nodes learn of it. Blocks.
   absl::StatusOr<uint64_t> ReadHeadRevision(const std::string& index);
@@ -74,7 +77,6 @@ class PollingFollower final : public LogFollower {
     size_t segment_bytes = 0;
     uint64_t received_row_count = 0;
     std::string refusal;
-    bool is_behind = false;
   };
 
   void PollUntilStopped(const std::stop_token& stop_token);
@@ -84,6 +86,7 @@ class PollingFollower final : public LogFollower {
                      std::span<const std::shared_ptr<const Segment>> segments, absl::Status status);
   void RecordDisconnection();
   void MaintainLogs();
+  pb::FollowerLoad MeasureLoad();
 
   // These require `mutex_`.
   Log& GetLog(const std::string& index);
@@ -99,6 +102,9 @@ class PollingFollower final : public LogFollower {
   ObjectStore& store_;
   LogClient& client_;
   const RecordedHeadReader read_recorded_head_;
+  const uint64_t follower_id_ = GenerateRandomId();
+  // Half of the CPUs are left to the queries.
+  const uint32_t reported_thread_count_;
 
   std::mutex mutex_;
   SteadyConditionVariable log_added_;
@@ -112,6 +118,7 @@ class PollingFollower final : public LogFollower {
   // Ends the running poll, so that the next one brings a changed report.
   std::stop_source poll_cancellation_;
 
+  LoadReporter reporter_;
   // Separate pools, so that a stalled store delays no segment from the leader.
   ThreadPool apply_pool_;
   ThreadPool store_pool_;

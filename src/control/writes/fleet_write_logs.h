@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "control/fleet/fleet_manager.h"
 #include "control/writes/write_logs.h"
@@ -19,6 +20,9 @@ class FleetWriteLogs final : public WriteLogs {
   absl::StatusOr<LogRange> GetRange(std::string_view index) override;
   absl::Status TrimLog(std::string_view index, uint64_t revision) override;
   absl::Status DiscardWritesIfDropped(std::string_view index) override;
+  void SetCompactionState(CompactionState state) override {
+    leader_->SetCompactionState(std::move(state));
+  }
 
  private:
   absl::StatusOr<std::shared_ptr<const pb::IndexRecord>> GetIndexRecord(std::string_view index);

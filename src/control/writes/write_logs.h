@@ -6,6 +6,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "writelog/compaction_state.h"
 #include "writelog/log_reader.h"
 
 namespace flashvec {
@@ -27,6 +28,9 @@ class WriteLogs {
   // If `index` is dropped, deletes all of its writes, also from a damaged log, so that the range is
   // empty and above every earlier revision. Must succeed before a build creates the index again.
   virtual absl::Status DiscardWritesIfDropped(std::string_view index) = 0;
+
+  // Replaces the earlier one. Does not block.
+  virtual void SetCompactionState(CompactionState state) = 0;
 };
 
 }  // namespace flashvec

@@ -18,6 +18,7 @@ struct FakeSubscription final : LogSubscription {
   absl::Status CheckFreshness() const override { return freshness; }
   bool HasCaughtUp() const override { return has_caught_up; }
   uint64_t GetHeadRevision() const override { return 0; }
+  uint64_t GetAppliedRecordCount() const override { return 0; }
   absl::Status GetError() const override { return error; }
 
   void DeleteIds(uint64_t revision, uint64_t id_count) const {
@@ -46,6 +47,7 @@ struct FakeLog final : LogFollower {
   void SetWriteRefusal(const std::string& index, std::string reason) override {
     (index == "items" ? refuses_writes : refuses_other_index) = !reason.empty();
   }
+  void SetMemoryBudget(WriteMemoryBudget* /*budget*/) override {}
 
   std::vector<FakeSubscription*> subscriptions;
   std::atomic<bool> refuses_writes = false;
