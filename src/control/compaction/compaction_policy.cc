@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <functional>
 
+#include <absl/strings/str_format.h>
+
+#include "util/record_arena.h"
+
 namespace flashvec {
 namespace {
 
@@ -14,6 +18,17 @@ using State = CompactionCandidate::State;
 constexpr uint64_t kBudgetDivisor = 3;
 // Fewer calls take little space and are replayed quickly, which does not justify a compaction.
 constexpr uint64_t kMaxExpiredRevisionCount = 10'000;
+// A node refuses writes at three quarters of what one delta can hold, whatever its budget.
+constexpr uint64_t kMaxVersionBytes = RecordArena::kMaxBytes / 4;
+// Leaves a compaction the time in which as many rows change as have started it.
+constexpr uint64_t kUpsertLimitFactor = 2;
+
+// The number of changed rows at which the compaction of `candidate` is due.
+double GetChangedRowThreshold(const CompactionOptions& options,
+                              const CompactionCandidate& candidate) {
+  return std::max(static_cast<double>(options.min_changed_row_count),
+                  options.max_changed_share * static_cast<double>(candidate.vector_count));
+}
 
 void AddIfIdle(const Candidates& candidates, const VersionKey& key,
                std::vector<VersionKey>& selected) {
@@ -58,20 +73,58 @@ std::vector<VersionKey> SelectCompactions(const CompactionOptions& options,
   for (const v1::NodeStats& node : nodes) {
     for (const v1::VersionWriteStats& writes : node.version_writes()) {
       const auto candidate = candidates.find({writes.index(), writes.version()});
-      if (candidate != candidates.end() && !candidate->second.is_canary &&
-          writes.changed_row_count() >= options.min_changed_row_count &&
-          static_cast<double>(writes.changed_row_count()) >=
-              options.max_changed_share * static_cast<double>(candidate->second.vector_count)) {
+      if (candidate == candidates.end()) continue;
+      const bool has_many_changes = static_cast<double>(writes.changed_row_count()) >=
+                                    GetChangedRowThreshold(options, candidate->second);
+      if ((has_many_changes && !candidate->second.is_canary) ||
+          writes.memory_bytes() >= kMaxVersionBytes) {
         AddIfIdle(candidates, candidate->first, selected);
       }
     }
   }
-  for (const auto& [key, candidate] : candidates) {
-    if (candidate.expired_revision_count >= kMaxExpiredRevisionCount) {
-      AddIfIdle(candidates, key, selected);
+  for (const v1::NodeStats& node : nodes) {
+    for (const v1::VersionWriteStats& writes : node.version_writes()) {
+      const auto candidate = candidates.find({writes.index(), writes.version()});
+      // Revisions jump after a restore, so each count is only an upper bound.
+      if (candidate != candidates.end() &&
+          std::min(candidate->second.expired_revision_count, writes.applied_call_count()) >=
+              kMaxExpiredRevisionCount) {
+        AddIfIdle(candidates, candidate->first, selected);
+      }
     }
   }
   return selected;
+}
+
+CompactionState DescribeCompactions(const CompactionOptions& options, const Candidates& candidates,
+                                    std::span<const v1::NodeStats> nodes) {
+  CompactionState state;
+  for (const auto& [key, candidate] : candidates) {
+    if (candidate.result_version == 0) continue;
+    pb::RunningCompactions::Compaction& compaction = *state.running_compactions.add_compactions();
+    compaction.set_index(key.first);
+    compaction.set_model_tag(candidate.model_tag);
+    compaction.set_version(candidate.result_version);
+    compaction.set_base_revision(candidate.result_base_revision);
+  }
+  if (!options.is_enabled) return state;
+  for (const v1::NodeStats& node : nodes) {
+    for (const v1::VersionWriteStats& writes : node.version_writes()) {
+      const auto candidate = candidates.find({writes.index(), writes.version()});
+      if (candidate == candidates.end() || !candidate->second.is_serving) continue;
+      const double max_row_count =
+          std::max(static_cast<double>(options.min_upsert_limit_row_count),
+                   kUpsertLimitFactor * GetChangedRowThreshold(options, candidate->second));
+      // Each of those rows also counts as changed.
+      if (static_cast<double>(writes.written_row_count()) < max_row_count) continue;
+      state.upsert_refusals[{writes.index(), candidate->second.model_tag}] = absl::StrFormat(
+          "the upserted rows that await the compaction of version %d have reached %.0f, above "
+          "which they would slow down its queries; retry after that compaction, or raise "
+          "controller.min_upsert_limit_rows",
+          writes.version(), max_row_count);
+    }
+  }
+  return state;
 }
 
 std::optional<VersionKey> SelectVersionToUnload(const Candidates& candidates,

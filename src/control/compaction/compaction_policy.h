@@ -11,6 +11,7 @@
 
 #include "control/compaction/compaction_options.h"
 #include "flashvec/v1/node_service.pb.h"
+#include "writelog/compaction_state.h"
 
 namespace flashvec {
 
@@ -29,12 +30,23 @@ struct CompactionCandidate {
   uint64_t expired_revision_count = 0;
   // It is not serving, and its last compaction failed.
   bool is_expendable = false;
+  bool is_serving = false;
+  std::string model_tag;
+  // Of its running compaction, or 0.
+  uint64_t result_version = 0;
+  uint64_t result_base_revision = 0;
 };
 
 // Returns the idle `candidates` that are due, most urgent first.
 std::vector<VersionKey> SelectCompactions(
     const CompactionOptions& options, const std::map<VersionKey, CompactionCandidate>& candidates,
     std::span<const v1::NodeStats> nodes);
+
+// Refuses the upserts of a served version whose upserted rows make its queries too expensive. Its
+// compaction is then due.
+CompactionState DescribeCompactions(const CompactionOptions& options,
+                                    const std::map<VersionKey, CompactionCandidate>& candidates,
+                                    std::span<const v1::NodeStats> nodes);
 
 // Returns the largest expendable candidate of a node on which those are about to stop all writes.
 std::optional<VersionKey> SelectVersionToUnload(

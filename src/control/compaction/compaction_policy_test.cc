@@ -21,6 +21,7 @@ class CompactionPolicyTest : public ::testing::Test {
     stats.set_version(node_.version_writes_size());
     stats.set_memory_bytes(memory_bytes);
     stats.set_changed_row_count(changed_row_count);
+    stats.set_applied_call_count(10'000);
     node_.set_write_memory_bytes(node_.write_memory_bytes() + memory_bytes);
     return candidates_[{"", stats.version()}];
   }
@@ -64,6 +65,39 @@ TEST_F(CompactionPolicyTest, CompactsForManyChangedRowsOrALongLog) {
   AddVersion(1).expired_revision_count = 10'000;
   AddVersion(1, 20'000).is_canary = true;
   EXPECT_THAT(SelectVersions(), ElementsAre(3, 5));
+}
+
+TEST_F(CompactionPolicyTest, RefusesUpsertsOnlyForAServedVersionWhoseCompactionIsDue) {
+  const auto add_version = [&](const std::string& model_tag, uint64_t vector_count,
+                               uint64_t written_row_count) -> CompactionCandidate& {
+    CompactionCandidate& candidate = AddVersion(1, written_row_count);
+    node_.mutable_version_writes()->rbegin()->set_written_row_count(written_row_count);
+    return candidate = {.vector_count = vector_count, .is_serving = true, .model_tag = model_tag};
+  };
+  add_version("small", 1000, 999'999);
+  add_version("small and full", 1000, 1'000'000);
+  add_version("large", 10'000'000, 1'999'999);
+  add_version("large and full", 10'000'000, 2'000'000);
+  add_version("standby", 1000, 5'000'000).is_serving = false;
+  EXPECT_THAT(DescribeCompactions({}, candidates_, {&node_, 1}).upsert_refusals,
+              ElementsAre(testing::Key(testing::Pair("", "large and full")),
+                          testing::Key(testing::Pair("", "small and full"))));
+  EXPECT_THAT(SelectVersions(), testing::IsSupersetOf({2, 4}));
+  EXPECT_THAT(DescribeCompactions({.is_enabled = false}, candidates_, {&node_, 1}).upsert_refusals,
+              IsEmpty());
+}
+
+TEST_F(CompactionPolicyTest, CompactsBeforeTheLimitOfOneDeltaUnderAnyBudget) {
+  node_.set_write_memory_budget_bytes(uint64_t{1} << 40);
+  AddVersion(uint64_t{1} << 30);
+  AddVersion(uint64_t{20} << 30);
+  EXPECT_THAT(SelectVersions(), ElementsAre(2));
+}
+
+TEST_F(CompactionPolicyTest, AJumpOfTheRevisionsIsNoLongLog) {
+  AddVersion(1).expired_revision_count = uint64_t{1} << 50;
+  node_.mutable_version_writes(0)->set_applied_call_count(2);
+  EXPECT_THAT(SelectVersions(), IsEmpty());
 }
 
 TEST_F(CompactionPolicyTest, TheLagIsTheAgeOfTheOldestMissingWrite) {
