@@ -9,6 +9,7 @@
 
 #include "build/space/row_sample.h"
 #include "build/space/space_change.h"
+#include "build/space/written_id_counter.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
@@ -19,27 +20,25 @@ namespace {
 
 constexpr double kStandardErrorCount = 3;
 
-// For each upserted or deleted id, whether it is live.
-using WrittenIdStates = absl::flat_hash_map<uint64_t, bool>;
-
-void EstimateCounts(uint64_t base_count, const WrittenIdStates& states, LiveRows& rows) {
+// `hit_count` rows of the sample have been upserted or deleted.
+void EstimateCounts(uint64_t base_count, double hit_count, const WrittenIdCounter& written_ids,
+                    LiveRows& rows) {
   const auto total = static_cast<double>(base_count);
   const auto sampled_count = static_cast<double>(rows.sample.ids_size());
-  const auto hit_count = static_cast<double>(
-      std::ranges::count_if(rows.sample.ids(), [&](uint64_t id) { return states.contains(id); }));
   const double share = hit_count / std::max(1.0, sampled_count);
   const double variance =
       (hit_count + 1) * (1 - share) * std::max(0.0, 1 - sampled_count / std::max(1.0, total));
   const double margin = kStandardErrorCount * std::sqrt(variance) / std::max(1.0, sampled_count);
-  const uint64_t upserted_count =
-      std::ranges::count(states, true, &WrittenIdStates::value_type::second);
-  const auto count_rows = [&](double hidden_share) {
+  // The sign selects the end of the interval.
+  const auto count_rows = [&](double sign) {
     const auto hidden_count =
-        static_cast<uint64_t>(std::round(std::clamp(hidden_share, 0.0, 1.0) * total));
-    return base_count - std::min<uint64_t>(hidden_count, states.size()) + upserted_count;
+        static_cast<uint64_t>(std::round(std::clamp(share - sign * margin, 0.0, 1.0) * total));
+    const double error_count = sign * kStandardErrorCount;
+    return base_count - std::min(hidden_count, written_ids.EstimateIdCount(-error_count)) +
+           written_ids.EstimateLiveCount(error_count);
   };
-  rows.min_count = count_rows(share + margin);
-  rows.max_count = count_rows(share - margin);
+  rows.min_count = count_rows(-1);
+  rows.max_count = count_rows(1);
 }
 
 }  // namespace
@@ -62,11 +61,11 @@ absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionM
   for (const uint64_t id : added_ids) {
     if (manifest.has_row_sample() && sampled_rows.try_emplace(id).second) ids.push_back(id);
   }
-  WrittenIdStates states;
+  WrittenIdCounter written_ids;
   WriteSchema schema = GetWriteSchema(manifest);
   schema.attributes.clear();
   const auto apply_change = [&](uint64_t id, const RowChange& change) {
-    states[id] = change.kind == pb::WRITE_KIND_UPSERT;
+    written_ids.SetState(id, /*is_live=*/change.kind == pb::WRITE_KIND_UPSERT);
     const auto row = sampled_rows.find(id);
     if (row != sampled_rows.end()) ApplyChange(change, row->second);
   };
@@ -79,7 +78,9 @@ absl::StatusOr<LiveRows> EstimateLiveRows(ObjectStore& store, const pb::VersionM
       ReadLogRecords(store, manifest.index(), manifest.base_revision(), revision, apply_record);
   if (IsMissingOrDamaged(status) || absl::IsOutOfRange(status)) return rows;
   RETURN_IF_ERROR(status);
-  EstimateCounts(manifest.vector_count(), states, rows);
+  const auto hit_count = std::ranges::count_if(
+      sample.ids(), [&](uint64_t id) { return sampled_rows[id].kind != pb::WRITE_KIND_UPDATE; });
+  EstimateCounts(manifest.vector_count(), static_cast<double>(hit_count), written_ids, rows);
   sample.clear_ids();
   sample.clear_values();
   for (const uint64_t id : ids) {
