@@ -1,5 +1,7 @@
 """Whatever a write acknowledges can be compacted, and built from an export."""
 
+import json
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -64,12 +66,25 @@ def test_attribute_without_values_keeps_its_type(cluster, index, value, no_value
     assert get_values(client, index, "x", [6, 7]) == [no_value, value]
 
 
-def test_first_version_may_declare_an_attribute_without_values(cluster):
-    attributes = {"x": pa.nulls(ROW_COUNT)}
-    build_export(cluster, "declared", IDS, VECTORS, attributes, attribute_types="x=float")
+def test_first_version_takes_the_type_of_an_attribute_without_values_from_its_column(cluster):
+    values = {"a": 4.5, "b": "text", "c": [4], "d": True, "e": 4, "declared": 0.5}
+    attributes = {name: pa.nulls(ROW_COUNT, pa.scalar(value).type) for name, value in values.items()}
+    attributes["declared"] = pa.nulls(ROW_COUNT)
+    build_export(cluster, "nulls", IDS, VECTORS, attributes, attribute_types="declared=float")
     client = cluster.connect()
-    client.update("declared", [7], {"x": [4.5]})
-    assert get_values(client, "declared", "x", [6, 7]) == [None, 4.5]
+    client.update("nulls", [7], {name: [value] for name, value in values.items()})
+    for name, value in values.items():
+        assert get_values(client, "nulls", name, [6, 7]) == [None, value]
+
+
+def test_json_field_may_be_null_in_every_row_but_not_missing(cluster, tmp_path):
+    build_export(cluster, "json", IDS, VECTORS, {"price": IDS})
+    path = tmp_path / "rows.jsonl"
+    for name in ("price", "cost"):
+        rows = ({"id": i, "embedding": row, name: None} for i, row in enumerate(VECTORS.tolist()))
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+        build = cluster.run("build", "json", input=path, check=name == "price")
+    assert "'price' is null or missing in every row" in build.stderr
 
 
 def test_previous_version_can_be_unloaded(cluster):

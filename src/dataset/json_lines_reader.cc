@@ -281,8 +281,8 @@ class JsonLinesReader final : public VectorReader {
   // Updates a RowRange::stored_attribute_mask. Parses only a line that can have a new field.
   absl::Status AddStoredAttributes(uint64_t row, std::string_view line, uint32_t& mask) {
     for (size_t index = 0; index < attribute_fields_.size(); ++index) {
-      const auto& [name, default_key] = attribute_fields_[index];
-      if (default_key.empty() || (mask >> index & 1) != 0 ||
+      const std::string& name = attribute_fields_[index].name;
+      if ((mask >> index & 1) != 0 ||
           (!absl::StrContains(line, name) && !absl::StrContains(line, '\\'))) {
         continue;
       }

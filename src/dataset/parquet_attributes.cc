@@ -70,6 +70,28 @@ ListRow GetListRow(const arrow::Array& lists, int64_t row) {
   }
 }
 
+KeyType GetAttributeType(const arrow::DataType& type) {
+  const arrow::Type::type id = type.id();
+  if (id == arrow::Type::DICTIONARY) {
+    return GetAttributeType(*static_cast<const arrow::DictionaryType&>(type).value_type());
+  }
+  if (arrow::is_list(id)) {
+    const KeyType element_type = GetAttributeType(*type.field(0)->type());
+    if (element_type == KeyType::kString) return KeyType::kStringList;
+    return element_type == KeyType::kInteger ? KeyType::kIntegerList : KeyType::kNull;
+  }
+  if (arrow::is_decimal(id)) {
+    const bool has_fraction = static_cast<const arrow::DecimalType&>(type).scale() > 0;
+    return has_fraction ? KeyType::kFloat : KeyType::kInteger;
+  }
+  if (arrow::is_integer(id)) return KeyType::kInteger;
+  if (arrow::is_floating(id)) return KeyType::kFloat;
+  if (arrow::is_base_binary_like(id) || id == arrow::Type::STRING_VIEW) return KeyType::kString;
+  if (id == arrow::Type::BOOL) return KeyType::kBoolean;
+  if (id == arrow::Type::DATE32) return KeyType::kDate;
+  return id == arrow::Type::TIMESTAMP ? KeyType::kTimestamp : KeyType::kNull;
+}
+
 absl::StatusOr<std::string> DecodeAttributeKey(const ArrowCell& cell) {
   if (cell.array->IsNull(cell.index)) return std::string();
   switch (const arrow::Type::type type = cell.array->type_id()) {

@@ -6,6 +6,7 @@
 #include <absl/status/statusor.h>
 
 #include "dataset/parquet_table.h"
+#include "index/attributes/attribute_tuple.h"
 
 namespace flashvec {
 
@@ -17,6 +18,9 @@ struct ListRow {
 };
 
 ListRow GetListRow(const arrow::Array& lists, int64_t row);
+
+// The type of the keys of such a column, or kNull if that is unknown.
+KeyType GetAttributeType(const arrow::DataType& type);
 
 // Returns the key of index/attributes/attribute_tuple.h, or INVALID_ARGUMENT for a value that has
 // no attribute type.

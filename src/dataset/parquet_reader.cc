@@ -337,6 +337,7 @@ class ParquetReader final : public VectorReader {
       return MakeColumnError(table_.DescribeColumns(),
                              absl::StrCat("no column is named '", name, "'"));
     }
+    schema_.attribute_types[name] = GetAttributeType(*(*field)->type());
     RETURN_IF_ERROR(attribute.table.Open(source_));
     attribute.table.SelectValueColumn(field - fields.begin());
     return absl::OkStatus();

@@ -87,6 +87,8 @@ struct VectorSchema {
   std::vector<std::string> other_columns;
   // If no id column was found: the first value of an unnamed pandas index that counts the rows.
   uint64_t row_counter_start = 0;
+  // Parquet, by name: the type of each attribute column, which may be kNull.
+  std::map<std::string, KeyType> attribute_types;
 };
 
 // Consecutive rows of one file, which another process can read without the rows before them.
@@ -98,8 +100,8 @@ struct RowRange {
   // Whether `first_row` is inside a Parquet row group. A reader that has not just read the range
   // before must then decode the group from its start.
   bool continues_row_group = false;
-  // Bit i is set if attribute i has a partition directory, but the file has the column or field. A
-  // row without a value is then null. A caller may set the bit for a file that lacks it.
+  // Bit i is set if the file has the field of attribute i, or its column beside a partition
+  // directory. A row without a value is then null. A caller may set the bit for a file that lacks it.
   uint32_t stored_attribute_mask = 0;
 
   bool operator==(const RowRange&) const = default;

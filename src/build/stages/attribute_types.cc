@@ -1,7 +1,6 @@
 #include "build/stages/attribute_types.h"
 
 #include "build/space/space_change.h"
-#include "build/stages/input_attributes.h"
 #include "index/attributes/attribute_dictionary.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -21,12 +20,9 @@ absl::StatusOr<AttributeTypes> ReadServedAttributeTypes(const pb::BuildSpec& spe
   return types;
 }
 
-absl::StatusOr<AttributeTypes> ReadExpectedAttributeTypes(const pb::BuildSpec& spec,
-                                                          ObjectStore& store) {
-  ASSIGN_OR_RETURN(AttributeTypes types, ParseAttributeTypes(spec.input_options()));
-  ASSIGN_OR_RETURN(AttributeTypes served_types, ReadServedAttributeTypes(spec, store));
-  types.merge(served_types);
-  return types;
+KeyType GetDefaultAttributeType(const pb::BuildLayout& layout, size_t column) {
+  const std::string& types = layout.default_attribute_types();
+  return column < types.size() ? static_cast<KeyType>(types[column]) : KeyType::kNull;
 }
 
 }  // namespace flashvec

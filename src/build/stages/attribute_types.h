@@ -1,12 +1,13 @@
 // The types that the attributes of an input have apart from their values.
 #pragma once
 
+#include <cstddef>
 #include <map>
 #include <string>
 
 #include <absl/status/statusor.h>
 
-#include "flashvec/internal/build.pb.h"
+#include "flashvec/internal/build_task.pb.h"
 #include "index/attributes/attribute_tuple.h"
 #include "storage/objects/object_store.h"
 
@@ -19,8 +20,7 @@ using AttributeTypes = std::map<std::string, KeyType>;
 absl::StatusOr<AttributeTypes> ReadServedAttributeTypes(const pb::BuildSpec& spec,
                                                         ObjectStore& store);
 
-// Those of --attribute-types, and otherwise those of the served version.
-absl::StatusOr<AttributeTypes> ReadExpectedAttributeTypes(const pb::BuildSpec& spec,
-                                                          ObjectStore& store);
+// See BuildLayout.default_attribute_types. kNull if there is none.
+KeyType GetDefaultAttributeType(const pb::BuildLayout& layout, size_t column);
 
 }  // namespace flashvec

@@ -102,8 +102,8 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
       RETURN_IF_ERROR(builder.AddTypeKey(context.layout().attribute_type_keys(columns.size())));
     }
     if (!builder.HasValues()) {
-      ASSIGN_OR_RETURN(auto types, ReadExpectedAttributeTypes(context.spec(), context.store()));
-      RETURN_IF_ERROR(builder.AddTypeKey(MakeKeyOfType(types[builder.name()])));
+      const KeyType type = GetDefaultAttributeType(context.layout(), columns.size());
+      RETURN_IF_ERROR(builder.AddTypeKey(MakeKeyOfType(type)));
     }
     pb::AttributeColumn& column = *columns.Add();
     ASSIGN_OR_RETURN(column, builder.BuildColumn());

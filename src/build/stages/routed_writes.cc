@@ -121,12 +121,11 @@ absl::Status ProjectOntoExport(const TaskContext& context, WriteOverlay& overlay
   const pb::BuildSpec& spec = context.spec();
   const auto& names = spec.input_options().attribute_columns();
   ASSIGN_OR_RETURN(auto served_types, ReadServedAttributeTypes(spec, context.store()));
-  ASSIGN_OR_RETURN(auto expected_types, ReadExpectedAttributeTypes(spec, context.store()));
   std::vector<KeyType> types;
   for (int column = 0; column < names.size(); ++column) {
     const KeyType type = GetKeyType(context.layout().attribute_type_keys(column));
     const bool has_values = type != KeyType::kNull && type != KeyType::kEmptyList;
-    types.push_back(has_values ? type : expected_types[names[column]]);
+    types.push_back(has_values ? type : GetDefaultAttributeType(context.layout(), column));
   }
   for (auto& [id, change] : overlay.changes()) {
     if (change.kind == pb::WRITE_KIND_DELETE && change.is_recreated && !change.has_upsert) {

@@ -149,6 +149,7 @@ absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, bool pins_merged_rows
   if (pins_merged_rows) {
     layout.set_merge_bucket_count(context.layout().merge_bucket_count());
     *layout.mutable_attribute_type_keys() = context.layout().attribute_type_keys();
+    layout.set_default_attribute_types(context.layout().default_attribute_types());
     return context.input().snapshot();
   }
   if (spec.has_base_manifest() || spec.has_rebuilt_manifest()) {
@@ -158,7 +159,7 @@ absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, bool pins_merged_rows
     layout.add_attribute_type_keys();
   }
   std::vector<std::string> warnings;
-  ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinSnapshot(spec, context.store(), warnings));
+  ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinSnapshot(spec, context.store(), warnings, /*preferred_embedding_column=*/{}, layout.mutable_default_attribute_types()));
   for (const std::string& warning : warnings) {
     context.summary().add_warnings(SanitizeMessage(warning));
   }

@@ -14,6 +14,7 @@
 
 #include "build/planning/build_layout.h"
 #include "build/space/space_change.h"
+#include "build/stages/attribute_types.h"
 #include "build/stages/input_attributes.h"
 #include "build/stages/input_files.h"
 #include "build/stages/input_reader.h"
@@ -137,28 +138,13 @@ absl::Status CheckInheritedAttributes(const pb::BuildSpec& spec, const Inspected
   return absl::OkStatus();
 }
 
-// Returns the type name of each attribute of the served version, which may have expired.
-absl::StatusOr<std::map<std::string, std::string_view>> ReadServedAttributeTypes(
-    const pb::BuildSpec& spec, ObjectStore& store) {
-  std::map<std::string, std::string_view> types;
-  if (!spec.has_served_manifest() || spec.input_options().attribute_columns().empty()) return types;
-  const auto manifest = ReadManifest(store, spec.served_manifest());
-  if (IsMissingOrDamaged(manifest.status())) return types;
-  RETURN_IF_ERROR(manifest.status());
-  for (const pb::AttributeColumn& column : manifest->codec().attributes()) {
-    types[column.name()] = GetTypeName(GetColumnType(column));
-  }
-  return types;
-}
-
 // JSON has no dates, and an export may write whole floats as integers or the reverse. So the served
 // types of numbers and times are kept.
-absl::Status ChooseAttributeTypes(const v1::InputOptions& options,
-                                  std::map<std::string, std::string_view> served_types,
+absl::Status ChooseAttributeTypes(const v1::InputOptions& options, AttributeTypes served_types,
                                   pb::Snapshot& snapshot) {
   ASSIGN_OR_RETURN(auto declared_types, ParseAttributeTypes(options));
   for (const std::string& column : snapshot.attribute_columns()) {
-    KeyType type = ParseTypeName(served_types[column]);
+    KeyType type = served_types[column];
     if (declared_types.contains(column) || !IsNumericType(type)) {
       type = declared_types[column];
     }
@@ -167,10 +153,35 @@ absl::Status ChooseAttributeTypes(const v1::InputOptions& options,
   return absl::OkStatus();
 }
 
+// Returns BuildLayout.default_attribute_types. An attribute that no file names may be misspelled or
+// renamed, so only --attribute-types gives it a type.
+absl::StatusOr<std::string> ChooseDefaultAttributeTypes(const v1::InputOptions& options,
+                                                        const AttributeTypes& served_types,
+                                                        std::span<const InspectedFile> files) {
+  ASSIGN_OR_RETURN(AttributeTypes types, ParseAttributeTypes(options));
+  std::string result;
+  for (const std::string& name : options.attribute_columns()) {
+    KeyType& type = types[name];
+    for (const auto& [file, schema, row_count] : files) {
+      if (type != KeyType::kNull) break;
+      const bool is_column = schema.attribute_types.contains(name);
+      if (row_count == 0 ||
+          !(is_column || (file.ranges(0).stored_attribute_mask() >> result.size() & 1) != 0 ||
+            FindPartitionKey(file.file().uri(), name))) {
+        continue;
+      }
+      if (is_column) type = schema.attribute_types.at(name);
+      if (served_types.contains(name)) type = served_types.at(name);
+    }
+    result += static_cast<char>(type);
+  }
+  return result;
+}
+
 // An attribute has one type, so month=10 is a string if month=01 is. Callers' filters have the
 // type of the served version, which is kept if it can represent all directories.
 void ChoosePartitionTypes(const std::vector<std::string>& uris,
-                          std::map<std::string, std::string_view> served_types,
+AttributeTypes served_types,
                           pb::Snapshot& snapshot, std::vector<std::string>& warnings) {
   for (int index = 0; const std::string& column : snapshot.attribute_columns()) {
     // The readers convert directories to these types.
@@ -188,7 +199,8 @@ void ChoosePartitionTypes(const std::vector<std::string>& uris,
       const std::string integer_key = FindPartitionKey(uri, column, integer_options).value_or("");
       if (IsIntegerKey(integer_key)) integer_keys.insert(integer_key);
     }
-    const std::string_view served_type = served_types[column];
+    const std::string_view served_type =
+ served_types.contains(column) ? GetTypeName(served_types[column]) : "";
     if (served_type == "integer" && integer_keys.size() == keys.size()) {
       snapshot.add_integer_partition_columns(column);
     } else if (served_type == "string" || (served_type.empty() && type_names.size() > 1)) {
@@ -364,7 +376,7 @@ absl::Status CheckRowCount(const pb::BuildSpec& spec, const pb::Snapshot& snapsh
 
 absl::StatusOr<pb::Snapshot> PinSnapshot(
     const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,
-    std::optional<std::string_view> preferred_embedding_column) {
+    std::optional<std::string_view> preferred_embedding_column, std::string* default_attribute_types) {
   pb::Snapshot snapshot;
   snapshot.set_preferred_embedding_column(preferred_embedding_column.value_or(""));
   snapshot.set_is_query_log(preferred_embedding_column.has_value());
@@ -384,7 +396,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
   RETURN_IF_ERROR(ClearAbsentInheritedColumns(spec, uris, store, snapshot));
   ASSIGN_OR_RETURN(auto served_types, ReadServedAttributeTypes(spec, store));
   RETURN_IF_ERROR(ChooseAttributeTypes(options, served_types, snapshot));
-  ChoosePartitionTypes(uris, std::move(served_types), snapshot, warnings);
+  ChoosePartitionTypes(uris, served_types, snapshot, warnings);
   std::vector<InspectedFile> files(uris.size());
   const auto add_advice = [&](const absl::Status& status) {
     if (!absl::IsInvalidArgument(status) || uris.size() == 1) return status;
@@ -396,6 +408,10 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
   };
   RETURN_IF_ERROR(
       DecodeInParallel(files.size(), kFileThreadCount, spec.worker_memory_bytes(), inspect_file));
+  if (default_attribute_types != nullptr) {
+    ASSIGN_OR_RETURN(*default_attribute_types,
+                     ChooseDefaultAttributeTypes(options, served_types, files));
+  }
   VectorSchema schema;
   for (InspectedFile& file : files) {
     if (file.row_count == 0) {

@@ -23,9 +23,11 @@ namespace flashvec {
 // unless they agree with each other and with the id file and have at least one row, or if the ids
 // are ambiguous; see docs/reference/input.md.
 // `preferred_embedding_column` is set, possibly to an empty name, only for a query log.
+// `default_attribute_types` receives that field of BuildLayout.
 absl::StatusOr<pb::Snapshot> PinSnapshot(
     const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,
-    std::optional<std::string_view> preferred_embedding_column = {});
+    std::optional<std::string_view> preferred_embedding_column = {},
+ std::string* default_attribute_types = nullptr);
 
 absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store);
 

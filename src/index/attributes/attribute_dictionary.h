@@ -59,7 +59,6 @@ class DictionaryBuilder {
 
   // Whether a key other than a null or an empty list has been added.
   bool HasValues() const { return !keys_.empty(); }
-  const std::string& name() const { return name_; }
   // The total size of the distinct strings.
   uint64_t string_bytes() const { return string_bytes_; }
 

@@ -1,0 +1,38 @@
+# Upserts across models
+
+An upsert has the vector of one model. Two tests showed what 0.5.0 did with the versions of another: a new tag
+[lacked](bugs/new-tag-loses-upserts.md) 200 of 200 upserted rows, and two spaces of one tag [shared](bugs/spaces-share-upserts.md)
+100 vectors in each direction. The options below were compared by reasoning, and only the chosen ones were built.
+
+## Which versions an upsert reaches
+
+| Option | Result |
+| --- | --- |
+| Refuse `--allow-space-change` on an index with writes | The first write may follow the change, and a rollback then mixes the models |
+| Compare `space_version` | It differs between two first builds of one model, and after the served version has expired, so versions would lose upserts |
+| **A `space_id` that is 0 until a build finds another space than its tag serves** | Stored logs and versions keep their meaning, and only evidence separates two versions |
+
+The space is tested after the merge, where 700 old upserts among 1,000 rows make a new model look like the served one.
+The export alone cannot be compared either, since the served rows may be newer or older than it. The test therefore uses
+the exported rows that no upsert has replaced, and the build merges again if they are in another space. The first
+attempt of that read the merged rows as the export, and kept all old vectors.
+
+Two versions that no build has compared can have one id and different spaces. `publish` refuses that on an index with
+writes.
+
+## Which rows a version lacks
+
+The publication reads the log since the export. A writer sends the upserts of a row for two tags in either order, so
+"the last upsert is not its own" would refuse every stream that writes the new tag first. Each id instead has a balance
+for each served tag. An upsert for that tag lowers it, to no less than -1, and one for the version raises it. One
+backfill thus repairs any number of missed upserts. A running stream always has unpaired rows at the head, so those get
+3 s more.
+
+Paired ids take no memory. Beyond 4 million entries, the ids are divided by hash, and the first part with a missing row
+gives an estimate.
+
+## What it does not cover
+
+- A surplus upsert for the new tag hides one later upsert for only the old tag.
+- Upserts between the check and the switch are not counted, nor are those while both tags are served.
+- A rollback reads no log, so it does not count the upserts of the newer space.
