@@ -107,6 +107,19 @@ def test_rows_do_not_depend_on_what_applies_the_writes(cluster, seed):
             assert read_rows(client, index, tag) == expected_rows, (round_index, tag)
 
 
+def test_value_that_a_new_type_cannot_hold_is_null_whenever_it_was_written(cluster):
+    ids, vectors = ALL_IDS, draw_vectors(np.random.default_rng(1), len(ALL_IDS))
+    build_export(cluster, "retyped", ids, vectors, {"price": ids})
+    client = cluster.connect()
+    client.update("retyped", [1], {"price": [2**53 + 1]})
+    options = {"as_of_revision": 0, "allow_schema_change": True, "no_publish": True}
+    build_export(cluster, "retyped", ids, vectors, {"price": ids + 0.5}, **options)
+    client.update("retyped", [2], {"price": [2**53 + 1]})
+    cluster.run("publish", "retyped", 2, allow_schema_change=True)
+    prices = client.get("retyped", [1, 2, 3], timeout=60).attributes["price"]
+    assert prices.tolist() == [None, None, 3.5]
+
+
 def test_signed_flag_without_a_negative_id_changes_no_id(cluster):
     ids = np.uint64(np.arange(ROW_COUNT)) + np.uint64(2**63)
     vectors = draw_vectors(np.random.default_rng(1), ROW_COUNT)

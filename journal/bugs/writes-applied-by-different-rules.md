@@ -15,6 +15,9 @@ corrected too. Nodes keep their columnar delta, which the property test compares
 without `--as-of-revision`, the export may be newer than a delete, so a row that another tag has created again keeps the
 export's vector, unless its own tag has upserted it.
 
+A model test then found that an export that changes a type kept its own, older value where a written one did not
+convert. That now needs an unknown revision too; otherwise the value is null, as on the nodes.
+
 **Cost.** None that was measured.
 
 **Tests.** `test_write_equivalence.py` and `KeepsTheTypesOfAttributesAndIdsOfALogOfAnotherSchema`.

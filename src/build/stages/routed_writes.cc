@@ -116,7 +116,7 @@ void ReplayRecord(const pb::BuildSpec& spec, const pb::WriteRecord& record,
 }
 
 // Converts the written values to the types of an export, as ProjectRecord does for a version. An
-// export that changes the type of an attribute keeps its own value where that is impossible.
+// export of unknown revision that changes a type keeps its own value where that is impossible.
 absl::Status ProjectOntoExport(const TaskContext& context, WriteOverlay& overlay) {
   const pb::BuildSpec& spec = context.spec();
   const auto& names = spec.input_options().attribute_columns();
@@ -136,7 +136,7 @@ absl::Status ProjectOntoExport(const TaskContext& context, WriteOverlay& overlay
     for (int column = 0; column < names.size(); ++column) {
       const std::optional<std::string> key = ProjectKey(ConsumeKey(keys), types[column]);
       RETURN_IF_ERROR(AppendKey(key.value_or(""), change.tuple));
-      if (!key && types[column] != served_types[names[column]]) {
+      if (!key && spec.is_input_revision_unknown() && types[column] != served_types[names[column]]) {
         change.column_mask &= ~(1U << column);
       }
     }
