@@ -68,7 +68,9 @@ def test_attribute_without_values_keeps_its_type(cluster, index, value, no_value
 
 def test_first_version_takes_the_type_of_an_attribute_without_values_from_its_column(cluster):
     values = {"a": 4.5, "b": "text", "c": [4], "d": True, "e": 4, "declared": 0.5}
-    attributes = {name: pa.nulls(ROW_COUNT, pa.scalar(value).type) for name, value in values.items()}
+    attributes = {
+        name: pa.nulls(ROW_COUNT, pa.scalar(value).type) for name, value in values.items()
+    }
     attributes["declared"] = pa.nulls(ROW_COUNT)
     build_export(cluster, "nulls", IDS, VECTORS, attributes, attribute_types="declared=float")
     client = cluster.connect()
@@ -115,3 +117,14 @@ def test_standby_that_cannot_be_compacted_does_not_stop_the_writes(start_cluster
         wait_until(try_upsert)
     assert "standby" not in cluster.get_versions_by_state("items")
     assert "unloading version 1 of index items" in cluster.read_log("controller0")
+
+
+@pytest.mark.xfail(strict=True, reason="no list count reaches the recall target on such rows")
+def test_rows_that_float32_cannot_rank_can_be_compacted(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    vectors = random.standard_normal((2500, 16), np.float32)
+    np.save(tmp_path / "queries.npy", random.standard_normal((3000, 16), np.float32))
+    options = {"metric": "ip", "encoding": "residual", "queries": tmp_path / "queries.npy"}
+    build_export(cluster, "offset", np.arange(len(vectors)), vectors, **options)
+    cluster.connect().upsert("offset", IDS, VECTORS + np.float32(1e7))
+    cluster.run("rebuild", "offset")

@@ -3,6 +3,8 @@
 import threading
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import flashvec
@@ -66,7 +68,9 @@ def test_new_tag_is_not_served_until_it_has_the_rows_upserted_since_its_export(c
     cluster.run("load", "late", 2)
     client.upsert("late", WRITTEN_IDS[5:30], new_vectors[5:30], model_tag="v2")
     assert "lacks 10 rows" in cluster.run_failing("publish", "late", 2)
-    client.upsert("late", WRITTEN_IDS[30:], new_vectors[30:], model_tag="v2")
+    path = cluster.directory / "rows.parquet"
+    pq.write_table(pa.table({"id": WRITTEN_IDS[30:], "embedding": list(new_vectors[30:])}), path)
+    cluster.run("upsert", "late", input=path, model_tag="v2")
     cluster.run("publish", "late", 2)
     assert_vectors(client, "late", WRITTEN_IDS[5:], new_vectors[5:], model_tag="v2")
 
@@ -162,7 +166,9 @@ def test_added_attribute_can_be_written_during_its_build_and_is_not_erased_silen
 
     with pytest.raises(flashvec.InvalidArgumentError, match="attribute 'color'"):
         client.update("colors", [2], {"color": [7]})
-    client.update("colors", [2, 3], {"color": ["green", None]})
+    path = cluster.directory / "rows.parquet"
+    pq.write_table(pa.table({"id": [2, 3], "color": ["green", None]}), path)
+    cluster.run("update", "colors", input=path)
     cluster.run("publish", "colors", 2)
     rows = client.get("colors", IDS[:5], timeout=60)
     assert rows.attributes["color"].tolist() == ["red", "blue", "green", None, "red"]

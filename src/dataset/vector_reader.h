@@ -101,7 +101,8 @@ struct RowRange {
   // before must then decode the group from its start.
   bool continues_row_group = false;
   // Bit i is set if the file has the field of attribute i, or its column beside a partition
-  // directory. A row without a value is then null. A caller may set the bit for a file that lacks it.
+  // directory. A row without a value is then null. A caller may set the bit for a file that lacks
+  // it.
   uint32_t stored_attribute_mask = 0;
 
   bool operator==(const RowRange&) const = default;

@@ -136,7 +136,8 @@ absl::Status ProjectOntoExport(const TaskContext& context, WriteOverlay& overlay
     for (int column = 0; column < names.size(); ++column) {
       const std::optional<std::string> key = ProjectKey(ConsumeKey(keys), types[column]);
       RETURN_IF_ERROR(AppendKey(key.value_or(""), change.tuple));
-      if (!key && spec.is_input_revision_unknown() && types[column] != served_types[names[column]]) {
+      if (!key && spec.is_input_revision_unknown() &&
+          types[column] != served_types[names[column]]) {
         change.column_mask &= ~(1U << column);
       }
     }

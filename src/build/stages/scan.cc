@@ -159,7 +159,9 @@ absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, bool pins_merged_rows
     layout.add_attribute_type_keys();
   }
   std::vector<std::string> warnings;
-  ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinSnapshot(spec, context.store(), warnings, /*preferred_embedding_column=*/{}, layout.mutable_default_attribute_types()));
+  ASSIGN_OR_RETURN(pb::Snapshot snapshot,
+                   PinSnapshot(spec, context.store(), warnings, /*preferred_embedding_column=*/{},
+                               layout.mutable_default_attribute_types()));
   for (const std::string& warning : warnings) {
     context.summary().add_warnings(SanitizeMessage(warning));
   }

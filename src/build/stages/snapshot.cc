@@ -180,8 +180,7 @@ absl::StatusOr<std::string> ChooseDefaultAttributeTypes(const v1::InputOptions& 
 
 // An attribute has one type, so month=10 is a string if month=01 is. Callers' filters have the
 // type of the served version, which is kept if it can represent all directories.
-void ChoosePartitionTypes(const std::vector<std::string>& uris,
-AttributeTypes served_types,
+void ChoosePartitionTypes(const std::vector<std::string>& uris, AttributeTypes served_types,
                           pb::Snapshot& snapshot, std::vector<std::string>& warnings) {
   for (int index = 0; const std::string& column : snapshot.attribute_columns()) {
     // The readers convert directories to these types.
@@ -200,7 +199,7 @@ AttributeTypes served_types,
       if (IsIntegerKey(integer_key)) integer_keys.insert(integer_key);
     }
     const std::string_view served_type =
- served_types.contains(column) ? GetTypeName(served_types[column]) : "";
+        served_types.contains(column) ? GetTypeName(served_types[column]) : "";
     if (served_type == "integer" && integer_keys.size() == keys.size()) {
       snapshot.add_integer_partition_columns(column);
     } else if (served_type == "string" || (served_type.empty() && type_names.size() > 1)) {
@@ -374,9 +373,10 @@ absl::Status CheckRowCount(const pb::BuildSpec& spec, const pb::Snapshot& snapsh
 
 }  // namespace
 
-absl::StatusOr<pb::Snapshot> PinSnapshot(
-    const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,
-    std::optional<std::string_view> preferred_embedding_column, std::string* default_attribute_types) {
+absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
+                                         std::vector<std::string>& warnings,
+                                         std::optional<std::string_view> preferred_embedding_column,
+                                         std::string* default_attribute_types) {
   pb::Snapshot snapshot;
   snapshot.set_preferred_embedding_column(preferred_embedding_column.value_or(""));
   snapshot.set_is_query_log(preferred_embedding_column.has_value());

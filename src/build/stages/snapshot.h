@@ -27,7 +27,7 @@ namespace flashvec {
 absl::StatusOr<pb::Snapshot> PinSnapshot(
     const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,
     std::optional<std::string_view> preferred_embedding_column = {},
- std::string* default_attribute_types = nullptr);
+    std::string* default_attribute_types = nullptr);
 
 absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store);
 

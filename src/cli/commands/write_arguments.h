@@ -32,6 +32,12 @@ struct WriteInputArguments {
 // Adds an option for each field but `embedding_column`.
 void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments);
 
+// As ClusterConnection::ReadSchema, with what the nodes also accept for a stored version of the
+// tag; see PendingSchemas.
+absl::StatusOr<pb::VersionManifest> ReadWriteSchema(const ClusterConnection& cluster,
+                                                    const std::string& index,
+                                                    const std::string& model_tag);
+
 // Lists the files, which are to be read with their vectors and the result `schema` of
 // ClusterConnection::ReadSchema.
 absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
