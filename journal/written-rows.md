@@ -71,6 +71,77 @@ rows was 0.65 at k = 2,000, and 54 of 200 answers with fewer than k matches lack
 
 A filter whose matches are nearly all results therefore visits the tags of every cell, like the 0.01% filter above.
 
+## When to stop
+
+The sections above describe 0.5.0, which stopped once the later half of its cells had few results. That needs a ranking in which relevance
+only falls, and independent results; see [the bug](bugs/written-rows-stop-early.md).
+
+| Rule | Assessment |
+| --- | --- |
+| Scan all codes | Proved, but 9 ms for a million rows. It remains for up to 128 cells, about 11,000 rows |
+| Skip cells by the triangle inequality | Proved, but it skips almost nothing in 64 dimensions. It only limits the sample below |
+| Calibrate on the index's rows as queries | Not built: real queries and filters are unlike the rows |
+| Search a random sixteenth of the rows exactly, and scan until its nearest are covered | Not built: it proves the recall of the nearest 500 or so, but not of 10 rows before a mass of near duplicates |
+| **Measure the cosines of the scanned rows, and predict the other cells from them** | Below |
+
+A row's *cosine* is the key that its cell would have for a bound at that row. The search fits an exponential tail to the best cosines of
+16 or more cells, and sums it over the keys of the remaining cells. It stops when that is within 0.7 times the allowed misses, both for its results
+and for their first sixteenth. Each further part repaired a measured failure, at a target of 0.9:
+
+| Part | Without it |
+| --- | --- |
+| One cosine for each cell, weighted by the near duplicates among the results | 0.76 to 0.85 with 20 variants of each item |
+| A centroid is recomputed after 16 insertions | 0.85 on a million such rows: later rows regress to the mean, so the best cells understate the others |
+| An answer counts half a result less, and an empty one half of its expected results | 0.86 among queries that expect one written row |
+| Cells far below the tail do not count as trials | 0.87 at k = 1 with two kinds under `ip`; 0.89 with this part alone |
+| Before it stops, the search scans 16 evenly spaced cells, or all if at most 64 could have a result | 0.29 where a kind of rank 4 was never among the first 64 cells |
+| The margin of a code follows the row's own rounding error, and the target | Rows with a few large components were dropped in scanned cells |
+
+Dividing a key by the mean cosine between the cell's residuals, which is large for a low rank, also seemed necessary. With the sample, it
+repaired no further mixture, and took 15% more cells on `tower` and twice as many among near duplicates. It was removed.
+
+These are medians of three alternating runs of 200 queries on a busy machine, whose times varied by up to 30%. The rows from `two kinds` on are single
+runs. *Within* is a search for the rows up to the distance of the 200th, as after a scan of the lists. Each entry has the recall and the CPU time in µs.
+
+| Written rows | k = 10: 0.5.0 | Now | Within: 0.5.0 | Now | k = 2,000: 0.5.0 | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tower`, `ip`, 10,000 | 0.999, 51 | 1.000, 56 | 0.995, 64 | 1.000, 86 | 1.000, 449 | 1.000, 437 |
+| `tower`, `ip`, 100,000 | 0.988, 95 | 0.981, 115 | 0.956, 134 | 0.964, 222 | 0.988, 1,029 | 0.972, 1,288 |
+| `tower`, `ip`, 1M | 0.977, 346 | 0.961, 363 | 0.939, 427 | 0.953, 728 | 0.955, 2,022 | 0.951, 2,437 |
+| `tower`, `l2`, 1M | 0.969, 545 | 0.956, 684 | 0.941, 644 | 0.950, 1,136 | 0.972, 2,774 | 0.955, 3,038 |
+| `tower` with log-normal norms, `ip`, 1M | 1.000, 253 | 0.998, 270 | 0.998, 320 | 0.981, 399 | 0.992, 1,739 | 0.998, 2,241 |
+| Sparse, `ip`, 1M | 0.979, 191 | 0.986, 290 | 0.933, 209 | 0.962, 486 | 0.925, 967 | 0.973, 1,735 |
+| 200 clusters, `l2`, 100,000 | 0.999, 70 | 0.999, 122 | 0.998, 80 | 0.999, 171 | 0.987, 849 | 0.978, 1,090 |
+| Gaussian, `ip`, 100,000 | 0.996, 474 | 0.969, 471 | 0.999, 536 | 0.994, 672 | 1.000, 1,786 | 1.000, 1,863 |
+| Two kinds, `l2`, 100,000 | **0.451**, 119 | 0.999, 755 | **0.307**, 117 | 0.999, 826 | 0.985, 2,058 | 1.000, 2,461 |
+| Half placeholders, `l2`, 100,000 | 0.905, 191 | 0.983, 197 | 0.923, 483 | 0.989, 429 | **0.530**, 2,113 | 1.000, 1,542 |
+| 20 variants, `ip`, 100,000 | **0.769**, 73 | 0.981, 247 | **0.764**, 127 | 0.983, 396 | 0.983, 1,293 | 0.995, 1,494 |
+| Student norms, `ip`, 100,000 | 0.999, 74 | 1.000, 70 | **0.883**, 93 | 0.972, 292 | 0.999, 1,627 | 0.992, 1,743 |
+
+An insertion takes 2 µs more. Where the keys cannot separate two kinds, the search scans nearly all cells: 9 ms for a million rows.
+
+**What remains.** The rule is an estimate. Of 600 cases of the generator of `RowSearchMixtureTest`, five have 0.73 to 0.90 at a depth of 10, all under `ip`.
+In three, one unusual row in a cell of another kind is a neighbor of most queries. In two, the code of one such row has an error beyond its margin,
+and the distance limit is exactly that row's.
+
+## Filters and deleted rows
+
+Tags could not describe a list or an updated value, and their cost followed all rows. Each attribute now has sorted runs of postings, one for each
+write, which are merged as in a log-structured merge tree. A run also lists the rows that it retracts, so a filter's bitmap is exact at every revision.
+Postings without retractions were not built: after a state is updated in nearly all rows, a filter for the old state would read them all.
+
+A condition costs time for each posting, which is wasted if most rows match. So the search applies it once its ineligible records have cost as
+much. If fewer rows match than there are cells, or than four for each scanned cell, it scores them all and is exact.
+
+| Latency in ms beside a million upserts, for 0.01% of the rows | Scalar | List | `$or` | Updated |
+| --- | --- | --- | --- | --- |
+| 0.5.0, from the report of the bug | 13 | 100 | 895 | 887 |
+| Applying all retractions | 1.0 | 0.9 | 5.5 | 4.7 |
+| **Looking up few matches among many retractions** | 0.9 | 0.7 | 1.1 | 0.8 |
+
+A cell is replaced once over half of its rows are deleted. If fewer than 32 remain, they join those of the nearest cell, and a page with fewer than 8 cells
+is dissolved. After a million upserts were deleted, a query takes 1.2 ms instead of 52.
+
 ## Written rows that hide a displacement
 
 The plan subtracted the answer's written rows from its removed ids, since a written row usually replaces a hidden one. But where the

@@ -21,7 +21,3 @@ set_source_files_properties(
   clustering/parent_fit.cc clustering/query_measurement.cc
   clustering/routing_shift.cc clustering/score_space.cc clustering/training_queries.cc
   PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)
-
-# Lets the compiler vectorize square roots and divisions. No result changes.
-set_source_files_properties(delta/row_search.cc PROPERTIES
-  COMPILE_OPTIONS "-fno-math-errno;-fno-trapping-math" SKIP_PRECOMPILE_HEADERS ON)

@@ -15,12 +15,16 @@ namespace flashvec {
 // What a query needs of a page. The members are parallel.
 struct CellPage {
   static constexpr size_t kCapacity = 64;
+  // No row is farther from its centroid than this multiple of the outer radius, or nearer than the
+  // inner radius divided by it.
+  static constexpr float kMaxRadiusRatio = 1.5F;
 
   CentroidBlock centroids;
   std::vector<std::shared_ptr<const RowCell>> cells;
-  // The root mean square distance of a cell's first rows from their mean.
-  std::array<float, kCapacity> radii = {};
-  // Larger if a row is unusually far, like the first ones of a new topic.
+  // The root mean square distance of a cell's rows from its centroid as `centroids` stores it. The
+  // first is smaller if a row is unusually near, and the second larger if one is unusually far,
+  // like the first rows of a new topic.
+  std::array<float, kCapacity> inner_radii = {};
   std::array<float, kCapacity> outer_radii = {};
 };
 using CellPages = std::vector<std::shared_ptr<const CellPage>>;
@@ -47,7 +51,11 @@ class CellDirectory {
   void AddCell(std::shared_ptr<RowCell> cell, const Cells& geometry, MatrixView vectors);
   // The vector of `match` was appended to its cell.
   void RecordAppend(const CellMatch& match);
-  std::shared_ptr<RowCell> RemoveCell(const CellMatch& match);
+  // Moves the centroid of the cell of `match` to the mean of `vectors`, which it now holds.
+  void RecenterCell(const CellMatch& match, MatrixView vectors);
+  std::shared_ptr<RowCell> RemoveCell(const RowCell& cell);
+
+  size_t cell_count() const { return cell_count_; }
 
   // Later changes of the directory do not affect the result.
   std::shared_ptr<const CellPages> SharePages();
@@ -56,19 +64,36 @@ class CellDirectory {
   size_t GetMemoryBytes() const;
 
  private:
+  // See CellPage.
+  struct RadiusRange {
+    // `geometry` is the one cell of `vectors`.
+    static RadiusRange Measure(const Cells& geometry, MatrixView vectors);
+    // Returns whether a row at this distance from the centroid has changed the range.
+    bool AddRow(float squared_distance);
+
+    float inner = 0;
+    float outer = 0;
+  };
   struct Page {
     Page SelectCells(std::span<const uint32_t> indices) const;
+    CellPage CreateCellPage(PairFunction function) const;
 
     Cells geometry;
     std::vector<std::shared_ptr<RowCell>> cells;
-    std::vector<float> outer_radii;
-    // Both are computed from the above on demand.
+    std::vector<RadiusRange> radius_ranges;
+    // Both are computed from the above on demand. The first ignores RecenterCell.
     CentroidBlock euclidean_centroids;
     std::shared_ptr<const CellPage> shared;
   };
 
   std::span<const uint32_t> FindNearestPages(std::span<const float> vector, size_t count);
+  void InsertCell(std::shared_ptr<RowCell> cell, std::span<const float> centroid, float radius,
+                  RadiusRange range);
+  // `index` may be the number of pages.
+  void SetPage(size_t index, Page page, std::span<const float> centroid);
   void SplitPage(size_t index);
+  // Moves its cells to the other pages.
+  void RemovePage(size_t index);
 
   PairFunction function_;
   std::vector<Page> pages_;

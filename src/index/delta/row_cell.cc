@@ -1,7 +1,9 @@
 #include "index/delta/row_cell.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <cstring>
 #include <new>
 
 #include <absl/base/attributes.h>
@@ -13,9 +15,6 @@
 namespace flashvec {
 namespace {
 
-// 2.4 standard deviations of a rounding error that is uniform in one step of the code.
-constexpr float kErrorMargin = 0.7F;
-
 constexpr std::array<float, RowCell::kCapacity> kZeroBiases = {};
 
 // The positions of a cell's arrays in its data, in 4-byte words. The scales are first.
@@ -24,7 +23,9 @@ struct CellLayout {
       : anchor(codes + RowCell::kCapacity * hwy::DivCeil(dimension, kComponentsPerWord)),
         squared_norms(anchor + dimension) {}
 
-  size_t codes = RowCell::kCapacity;
+  // The root mean square rounding error of each row's components, as the high half of a float.
+  size_t errors = RowCell::kCapacity;
+  size_t codes = errors + RowCell::kCapacity / 2;
   size_t anchor;
   size_t squared_norms;
   size_t end = squared_norms + RowCell::kCapacity;
@@ -43,38 +44,38 @@ ABSL_ATTRIBUTE_NO_SANITIZE_THREAD void EncodeResidual(std::span<const float> vec
   data[layout.squared_norms + index] = ScorePair(PairFunction::kSquaredDistance, vector, anchor);
   auto* codes = reinterpret_cast<uint8_t*>(data + layout.codes + index);
   const float inverse_scale = 8 / magnitude;
+  float squared_error = 0;
   for (size_t i = 0; i < vector.size(); ++i) {
-    const int code = std::min(static_cast<int>((vector[i] - anchor[i]) * inverse_scale + 8), 15);
+    const float level = (vector[i] - anchor[i]) * inverse_scale + 8;
+    const int code = std::min(static_cast<int>(level), 15);
     codes[i / kComponentsPerWord * 4 * RowCell::kCapacity + i % 4] |= code << (i & 4);
+    const float error = level - static_cast<float>(code) - 0.5F;
+    squared_error += error * error;
   }
+  const float error = data[index] * std::sqrt(squared_error / static_cast<float>(vector.size()));
+  reinterpret_cast<uint16_t*>(data + layout.errors)[index] = std::bit_cast<uint32_t>(error) >> 16;
 }
 
 }  // namespace
 
-void RowCell::AppendRow(RecordHandle row, std::span<const float> vector,
-                        std::span<const AttributeTag> tags) {
-  const uint32_t index = GetRows().size();
-  for (size_t column = 0; column < tags.size(); ++column) {
-    GetTags(vector.size(), column)[index].store(tags[column], std::memory_order_relaxed);
+std::span<const RecordHandle> RowCell::GetRows(RecordHandle last_row) const {
+  Extent extent = extent_.load(std::memory_order_acquire);
+  if (extent.last_row > last_row) {
+    while (extent.size > 0 && rows_[extent.size - 1] > last_row) --extent.size;
   }
+  return {rows_.data(), extent.size};
+}
+
+void RowCell::AppendRow(RecordHandle row, std::span<const float> vector) {
+  const uint32_t index = GetRows().size();
   EncodeResidual(vector, index, GetData());
   rows_[index] = row;
   extent_.store({index + 1, row}, std::memory_order_release);
 }
 
-std::atomic<AttributeTag>* RowCell::GetTags(size_t dimension, size_t column_index) const {
-  float* tags = const_cast<float*>(GetData()) + CellLayout(dimension).end;
-  return reinterpret_cast<std::atomic<AttributeTag>*>(tags) + column_index * kCapacity;
-}
-
-size_t RowCell::ComputeLowerBounds(PairFunction function, std::span<const float> query,
-                                   float query_norm, RoundedQuery& rounded, RecordHandle last_row,
-                                   const RowCell* next_cell,
-                                   std::array<float, kCapacity>& scores) const {
-  Extent extent = extent_.load(std::memory_order_acquire);
-  if (extent.last_row > last_row) {
-    while (extent.size > 0 && rows_[extent.size - 1] > last_row) --extent.size;
-  }
+void RowCell::EstimateScores(PairFunction function, std::span<const float> query,
+                             RoundedQuery& rounded, size_t row_count, const RowCell* next_cell,
+                             Scores& scores) const {
   const bool is_distance = function == PairFunction::kSquaredDistance;
   const CellLayout layout(query.size());
   const float* data = GetData();
@@ -83,21 +84,34 @@ size_t RowCell::ComputeLowerBounds(PairFunction function, std::span<const float>
     next_data = {next_cell->GetData(), is_distance ? layout.end : layout.squared_norms};
   }
   ScoreQuantizedCentroids(function, query, rounded,
-                          {.count = extent.size,
+                          {.count = row_count,
                            .anchor = data + layout.anchor,
                            .codes = reinterpret_cast<const uint8_t*>(data + layout.codes),
                            .scales = data,
                            .biases = is_distance ? data + layout.squared_norms : kZeroBiases.data(),
-                           .capacity = kCapacity,
-                           .margin = kErrorMargin * (is_distance ? 2 : query_norm)},
+                           .capacity = kCapacity},
                           next_data, scores.data());
-  return extent.size;
+}
+
+RowCell::Scores RowCell::ComputeLowerBounds(PairFunction function, std::span<const float> query,
+                                            float query_norm, float error_count,
+                                            const Scores& scores) const {
+  const CellLayout layout(query.size());
+  const std::span anchor(GetData() + layout.anchor, query.size());
+  const float factor = error_count * (function == PairFunction::kSquaredDistance
+                                          ? 2 * std::sqrt(ScorePair(function, query, anchor))
+                                          : query_norm);
+  const auto* errors = reinterpret_cast<const uint16_t*>(GetData() + layout.errors);
+  Scores bounds;
+  for (size_t i = 0; i < kCapacity; ++i) {
+    bounds[i] = scores[i] - factor * std::bit_cast<float>(uint32_t{errors[i]} << 16);
+  }
+  return bounds;
 }
 
 std::shared_ptr<RowCell> RowCellPool::CreateCell(std::span<const float> centroid, float radius) {
   const CellLayout layout(centroid.size());
-  const size_t byte_count =
-      sizeof(RowCell) + layout.end * sizeof(float) + attribute_count_ * RowCell::kCapacity;
+  const size_t byte_count = sizeof(RowCell) + layout.end * sizeof(float);
   std::unique_lock lock(mutex_);
   if (free_cells_.empty()) {
     free_cells_.push_back(
@@ -107,7 +121,7 @@ std::shared_ptr<RowCell> RowCellPool::CreateCell(std::span<const float> centroid
   free_cells_.pop_back();
   lock.unlock();
 
-  std::fill_n(cell->GetData(), layout.end, 0);
+  std::memset(cell->GetData(), 0, layout.end * sizeof(float));
   // Dither: the zeros of a sparse vector would otherwise all have the same rounding error.
   Random random(/*seed=*/0);
   const double amplitude = radius / std::sqrt(static_cast<double>(centroid.size()));

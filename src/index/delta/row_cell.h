@@ -9,7 +9,6 @@
 #include <span>
 #include <vector>
 
-#include "index/delta/attribute_tags.h"
 #include "index/kernels/dense_kernels.h"
 #include "util/record_arena.h"
 
@@ -21,25 +20,29 @@ struct RoundedQuery;
 class RowCell {
  public:
   static constexpr size_t kCapacity = 128;
+  using Scores = std::array<float, kCapacity>;
 
   // Ascending.
   std::span<const RecordHandle> GetRows() const {
     return {rows_.data(), extent_.load(std::memory_order_acquire).size};
   }
+  // Those up to `last_row`.
+  std::span<const RecordHandle> GetRows(RecordHandle last_row) const;
   bool IsFull() const { return GetRows().size() == kCapacity; }
 
-  void AppendRow(RecordHandle row, std::span<const float> vector,
-                 std::span<const AttributeTag> tags);
+  void AppendRow(RecordHandle row, std::span<const float> vector);
 
-  // Parallel to GetRows().
-  std::atomic<AttributeTag>* GetTags(size_t dimension, size_t column_index) const;
+  // Estimates `function` of the query and each of the first `row_count` rows. Meanwhile loads
+  // `next_cell`, if not null, into the CPU cache.
+  void EstimateScores(PairFunction function, std::span<const float> query, RoundedQuery& rounded,
+                      size_t row_count, const RowCell* next_cell, Scores& scores) const;
+  // Returns those `scores` less `error_count` of their standard errors.
+  Scores ComputeLowerBounds(PairFunction function, std::span<const float> query, float query_norm,
+                            float error_count, const Scores& scores) const;
 
-  // Scores the rows up to `last_row`, and returns their count. About 99 in 100 scores are at most
-  // `function` of the query and the row. Meanwhile loads `next_cell`, if not null, into the CPU
-  // cache.
-  size_t ComputeLowerBounds(PairFunction function, std::span<const float> query, float query_norm,
-                            RoundedQuery& rounded, RecordHandle last_row, const RowCell* next_cell,
-                            std::array<float, kCapacity>& scores) const;
+  // Only for the writer. The second is set by the CellDirectory that has the cell.
+  uint32_t removed_count = 0;
+  uint32_t page = 0;
 
  private:
   friend class RowCellPool;
@@ -51,21 +54,19 @@ class RowCell {
 
   RowCell() = default;
 
-  // The scales, the codes and the squared norms of kCapacity residuals, their origin and the tags
-  // follow the object.
+  // The scales, the errors, the codes and the squared norms of kCapacity residuals, and their
+  // origin, follow the object.
   float* GetData() { return reinterpret_cast<float*>(this + 1); }
   const float* GetData() const { return reinterpret_cast<const float*>(this + 1); }
 
   std::atomic<Extent> extent_;
   // Padded, so that the data start at a cache line.
-  std::array<RecordHandle, kCapacity + 14> rows_;
+  std::array<RecordHandle, kCapacity + 12> rows_;
 };
 
 // Allocates cells in huge pages, since a query scans hundreds of them at random. Thread-safe.
 class RowCellPool : public std::enable_shared_from_this<RowCellPool> {
  public:
-  explicit RowCellPool(size_t attribute_count) : attribute_count_(attribute_count) {}
-
   // All `centroid` arguments have one dimension. `radius` is the expected distance of the rows.
   std::shared_ptr<RowCell> CreateCell(std::span<const float> centroid, float radius);
 
@@ -73,7 +74,6 @@ class RowCellPool : public std::enable_shared_from_this<RowCellPool> {
   size_t GetMemoryBytes() const;
 
  private:
-  const size_t attribute_count_;
   mutable std::mutex mutex_;
   RecordArena arena_;
   std::vector<void*> free_cells_;

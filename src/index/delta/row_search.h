@@ -1,6 +1,6 @@
 // Finds the nearest rows of a RowSnapshot. No calibration has seen those rows, so each search
-// checks itself: it scans cells, best first, until the later half has many eligible rows but few
-// results.
+// checks itself: it scans cells, best first, until the rows that it has seen predict few results in
+// the others; see CellRanking. If a filter matches few rows, it scores all of those instead.
 #pragma once
 
 #include <cstddef>
@@ -11,6 +11,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "index/delta/cell_ranking.h"
+#include "index/delta/row_bitmap.h"
 #include "index/delta/row_index.h"
 #include "index/routing/centroid_kernels.h"
 #include "index/types.h"
@@ -21,16 +23,15 @@ struct RowQuery {
   // Its PairFunction is that of the index.
   Metric metric = kL2;
   std::span<const float> vector;
-  // Not before that of the snapshot's last insertion, and before that of the next.
+  // Not before that of the snapshot's last change, and before that of the next.
   uint64_t revision = 0;
   // The results are the nearest `k` >= 1 rows up to `max_distance`.
   size_t k = 0;
   float max_distance = 0;
   double recall_target = 0;
-  // Optional.
+  // Both are optional, and a result meets both. The filter sees the updates up to `revision`.
   std::function<bool(const WrittenRow&)> is_eligible;
-  // They reject no eligible row, and do not change the results.
-  std::vector<TagCondition> tag_conditions;
+  const CodeFilter* filter = nullptr;
 };
 
 // Usage: Start, ScanNextCells until IsDone, AppendResults. The results depend
@@ -40,8 +41,8 @@ class RowSearch {
   // `snapshot` and what `query` points to must stay alive until the last call.
   void Start(const RowSnapshot& snapshot, RowQuery query);
 
-  bool IsDone() const { return scanned_cell_count_ == planned_cell_count_; }
-  // Scans a bounded number of cells.
+  bool IsDone() const { return is_done_; }
+  // Scans a bounded number of cells or matching rows.
   void ScanNextCells();
 
   // Appends the results, with exact distances and in no particular order.
@@ -49,33 +50,49 @@ class RowSearch {
   // Passes the same results with their rows.
   void VisitResults(absl::FunctionRef<void(float distance, const WrittenRow&)> visit) const;
 
-  size_t scanned_cell_count() const { return scanned_cell_count_; }
+  size_t scanned_cell_count() const { return scanned_cells_.size(); }
+  // The rows whose records the search has read.
+  size_t read_row_count() const { return read_row_count_; }
 
  private:
+  static constexpr uint32_t kNoCell = UINT32_MAX;
+
   struct Result {
     Neighbor neighbor;
-    uint32_t cell_rank = 0;
+    uint32_t cell_rank = kNoCell;
     const WrittenRow* row = nullptr;
   };
   struct Candidate {
-    uint32_t cell_rank = 0;
+    uint32_t cell_rank = kNoCell;
     const RecordHandle* row = nullptr;
   };
+  // Rows of the scanned cells, all of which the bitmap had.
+  struct EligibilitySample {
+    double EstimateEligibleCount() const;
 
-  void ScoreCentroids();
-  // Appends the best `count` of the remaining cells to `ranked_cells_`.
-  void RankCells(size_t count);
-  void ScanCell(uint32_t rank);
-  // Returns the number of `positions` that remain.
-  size_t ApplyTagConditions(const RowCell& cell, std::span<uint32_t> positions) const;
+    size_t scanned_count = 0;
+    size_t read_count = 0;
+    size_t eligible_count = 0;
+  };
+
+  void ClearResults();
+  // Applies the conditions that have become cheaper than the ineligible rows so far. Returns true
+  // and fills `matching_rows_` if scoring those is cheaper than scanning cells.
+  bool RefineBitmap();
+  void ScanNextCell();
+  // Scores those that the snapshot and the bitmap have.
+  void ScoreRows(std::span<const RecordHandle> rows);
   bool IsEligible(const WrittenRow& row) const;
+  float ComputeDistance(const WrittenRow& row) const;
   void ScoreCandidates();
   // Lowers `bound_` as far as the results allow, and drops those beyond it.
   void TrimResults();
-  size_t GetMinCellCount() const;
-  // Whether the later half of the scanned cells has as many eligible rows as there are results.
-  bool HasEnoughLateEligibleRows() const;
-  bool HasConverged() const;
+  // Ranks the cells to scan next, or ends the search.
+  void PlanNextCells();
+  // The scanned cells that the target needs, as a multiple of those so far.
+  double EstimateCellGrowth();
+  // The largest result of CellRanking::EstimateMissRatio for the results and for their first ones.
+  double EstimateMissRatio();
 
   const RowSnapshot* snapshot_ = nullptr;
   RowQuery query_;
@@ -83,24 +100,30 @@ class RowSearch {
   float query_norm_ = 0;
   // A distance is this multiple of a value of `function_`.
   float distance_scale_ = 1;
-  // The convergence test needs this many results, even beyond `k` and `max_distance`.
-  size_t sample_size_ = 0;
+  // A row is read unless its code puts it this many standard errors beyond the bound.
+  float error_count_ = 0;
   // No row beyond it can be a result.
   float bound_ = 0;
+  bool is_done_ = true;
+  bool has_sampled_cells_ = false;
 
-  // Both are [page, CellPage::kCapacity], and infinite where no unranked cell is.
-  std::vector<float> centroid_scores_;
-  std::vector<float> cell_keys_;
-  std::vector<const RowCell*> ranked_cells_;
-  size_t cell_count_ = 0;
-  size_t scanned_cell_count_ = 0;
-  size_t planned_cell_count_ = 0;
+  CellRanking ranking_;
+  // By rank. They omit the rows that the bitmap lacks.
+  std::vector<ScannedCell> scanned_cells_;
+  std::vector<ScannedRow> scanned_rows_;
+
+  RowBitmap bitmap_;
+  // Those that remain to be scored, if the search scans no cells.
+  std::vector<RecordHandle> matching_rows_;
+  size_t read_row_count_ = 0;
+  size_t ineligible_row_count_ = 0;
+  // Since the last change of the bitmap, and the estimate until then.
+  EligibilitySample sample_;
+  double earlier_eligible_count_ = 0;
 
   std::vector<Candidate> candidates_;
   std::vector<float> candidate_bounds_;
   std::vector<Result> results_;
-  // The size of `results_` that causes the next TrimResults.
-  size_t trim_size_ = 0;
   Selector selector_;
   RoundedQuery rounded_;
 };

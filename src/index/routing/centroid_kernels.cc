@@ -168,12 +168,7 @@ void ScoreCentroids(std::span<const float> query, RoundedQuery& rounded,
   const float factor =
       kFunction == PairFunction::kSquaredDistance ? rounded.step : rounded.step / 2;
   // Turns twice the dot product with the codes into twice that with (code - 7.5).
-  int32_t offset = 15 * rounded.sum;
-  if (centroids.margin > 0) {
-    const float distance =
-        kFunction == PairFunction::kSquaredDistance ? std::sqrt(anchor_score) : 1;
-    offset -= static_cast<int32_t>(centroids.margin * distance / factor);
-  }
+  const int32_t offset = 15 * rounded.sum;
   const size_t word_count = hwy::DivCeil(query.size(), kComponentsPerWord);
   const size_t lanes = hn::Lanes(FloatTag());
   std::span next_data(reinterpret_cast<const char*>(prefetch_data.data()),

@@ -23,9 +23,6 @@ struct QuantizedCentroids {
   const float* scales;   // [count]
   const float* biases;   // [count]; for kSquaredDistance, includes the residual's squared norm.
   size_t capacity = count;
-  // Lowers each score by this multiple of its scale and, for kSquaredDistance, of the query's
-  // distance from the anchor. At most twice the query's norm, or else at most 4.
-  float margin = 0;
 };
 
 // A query in 8 bits. Under kNegatedDotProduct, it is the same for all blocks.

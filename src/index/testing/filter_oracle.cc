@@ -15,7 +15,7 @@
 #include "index/attributes/code_filter.h"
 #include "index/attributes/entry_attributes.h"
 #include "index/attributes/group_summary.h"
-#include "index/delta/attribute_tags.h"
+#include "index/delta/row_bitmap.h"
 #include "index/encoding/list_format.h"
 #include "index/scan/entry_filter.h"
 
@@ -209,6 +209,19 @@ void CheckEvaluations(const Table& table, const Codec& codec, const std::string&
   CHECK(entry_filter.positions().empty() || (shares[0] > 0 && !filter.IsUnsatisfiable()));
 }
 
+// The id of each written row is its index in `table`.
+void CheckRowBitmap(const Table& table, const RowSnapshot& rows, const v1::Filter& message,
+                    const CodeFilter& filter) {
+  RowBitmap bitmap;
+  bitmap.Reset(rows, &filter);
+  bitmap.ApplyConditions(/*budget=*/SIZE_MAX);
+  if (!bitmap.is_restricted()) return;
+  std::vector<uint32_t> ids;
+  for (const RecordHandle row : bitmap.ListRows()) ids.push_back(rows.GetRow(row).id);
+  CHECK_EQ(bitmap.row_count(), ids.size());
+  CHECK(std::ranges::equal(ids, table.FindMatchingRows(message))) << message.ShortDebugString();
+}
+
 }  // namespace
 
 void CheckRandomFilter(DrawFunction draw) {
@@ -228,12 +241,11 @@ void CheckRandomFilter(DrawFunction draw) {
     CHECK_EQ(filter.MatchesRow(std::span(codes).last(CountCodesPerRow(table.columns))),
              MeetsFilter(table.rows[row], message));
   }
-  for (const auto& [column_index, may_match] : CompileTagConditions(table.columns, filter)) {
-    const auto column = static_cast<int>(column_index);
-    for (const uint32_t row : table.FindMatchingRows(message)) {
-      CHECK(may_match[ComputeAttributeTag(table.columns[column], table.GetKey(row, column))]);
-    }
+  RowIndex written_rows(PairFunction::kSquaredDistance, /*dimension=*/1, table.columns);
+  for (uint32_t row = 0; row < kRowCount; ++row) {
+    written_rows.InsertRow(row, std::array{0.F}, table.tuples[row], /*revision=*/1);
   }
+  CheckRowBitmap(table, written_rows.TakeSnapshot(), message, filter);
 
   Matrix vectors(0, 1);
   for (uint32_t row = 0; row < kRowCount; ++row) vectors.AppendRow(std::array{0.F});
@@ -245,6 +257,7 @@ void CheckRandomFilter(DrawFunction draw) {
   CheckEvaluations(table, codec, list, message, filter);
 
   std::vector<ColumnUpdates> updates(kColumnCount);
+  uint64_t revision = 2;
   for (int column = 0; column < kColumnCount; ++column) {
     ColumnUpdateWriter writer(table.columns[column]);
     for (size_t count = draw(4); count > 0; --count) {
@@ -252,8 +265,10 @@ void CheckRandomFilter(DrawFunction draw) {
       table.rows[row][column] = DrawCell(table.types[column], /*may_be_null=*/true, draw);
       writer.SetKey(row, table.GetKey(row, column), /*revision=*/1, /*is_hidden=*/false);
       updates[column] = writer.TakeSnapshot();
+      written_rows.UpdateRow(row, column, table.GetKey(row, column), revision += draw(2));
     }
   }
+  CheckRowBitmap(table, written_rows.TakeSnapshot(), message, filter);
   filter.PlanForUpdates(table.columns, updates, /*revision=*/1, kRowCount,
                         /*max_lookup_count=*/draw(8));
   CheckEvaluations(table, codec, list, message, filter);

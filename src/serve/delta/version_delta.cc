@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
@@ -98,11 +97,17 @@ void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
     }
   }
   if (write.kind == pb::WRITE_KIND_UPSERT) {
-    ApplyUpsert(write, now);
+    ApplyUpsert(write);
   } else if (write.kind == pb::WRITE_KIND_UPDATE) {
     ApplyUpdate(write);
   } else {
     for (const uint64_t id : write.ids) HideId(id, /*gets_new_row=*/false);
+  }
+  for (auto& [number, shard] : shards_) {
+    if (!std::exchange(shard.is_changed, false)) continue;
+    PastRows past{write.revision, now, shard.rows.TakeSnapshot()};
+    const std::lock_guard lock(mutex_);
+    shard.history.push_back(std::move(past));
   }
   if (state_.hidden_count == hidden_counts_.rbegin()->second) return;
   const std::lock_guard lock(mutex_);
@@ -118,19 +123,21 @@ void VersionDelta::ApplyUpdate(const ProjectedWrite& write) {
   for (std::string_view tuples = write.tuples; const uint64_t id : write.ids) {
     const uint32_t state = id_states_.table().FindValue(id);
     for (const uint32_t column : write.columns) {
-      updates_[column]->SetKey(id, ConsumeKey(tuples), write.revision, /*is_hidden=*/state != 0);
+      const std::string_view key = ConsumeKey(tuples);
+      updates_[column]->SetKey(id, key, write.revision, /*is_hidden=*/state != 0);
       if (state % 2 == 0) continue;
-      common_rows_.MarkUpdated(id, column);
-      if (Shard* shard = FindLocalShard(id)) shard->rows.MarkUpdated(id, column);
+      common_rows_.UpdateRow(id, column, key, write.revision);
+      if (Shard* shard = FindLocalShard(id)) {
+        shard->is_changed |= shard->rows.UpdateRow(id, column, key, write.revision);
+      }
     }
   }
 }
 
-void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint now) {
+void VersionDelta::ApplyUpsert(ProjectedWrite& write) {
   state_.has_signed_ids |= write.has_signed_ids;
   const std::span<const float> origin = codec_.ToProto().center();
   std::span<float> vectors = write.vectors;
-  absl::flat_hash_set<Shard*> changed_shards;
   for (std::string_view tuples = write.tuples; const uint64_t id : write.ids) {
     std::string_view tuple = tuples;
     for (size_t i = 0; i < write.columns.size(); ++i) ConsumeKey(tuples);
@@ -147,7 +154,7 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint now) {
       state_.has_sharded_rows[shard_number] = true;
       Shard* shard = FindLocalShard(id);
       if (shard == nullptr) continue;
-      changed_shards.insert(shard);
+      shard->is_changed = true;
       rows = &shard->rows;
     }
     const float& largest =
@@ -158,11 +165,6 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint now) {
     for (size_t i = 0; i < origin.size(); ++i) vector[i] -= origin[i];
     rows->InsertRow(id, vector, tuple, write.revision, scale);
   }
-  for (Shard* shard : changed_shards) {
-    PastRows past{write.revision, now, shard->rows.TakeSnapshot()};
-    const std::lock_guard lock(mutex_);
-    shard->history.push_back(std::move(past));
-  }
 }
 
 void VersionDelta::HideId(uint64_t id, bool gets_new_row) {
@@ -172,7 +174,9 @@ void VersionDelta::HideId(uint64_t id, bool gets_new_row) {
     --state;
     --state_.written_count;
     common_rows_.RemoveRow(id, state_.revision);
-    if (Shard* shard = FindLocalShard(id)) shard->rows.RemoveRow(id, state_.revision);
+    if (Shard* shard = FindLocalShard(id)) {
+      shard->is_changed |= shard->rows.RemoveRow(id, state_.revision);
+    }
   }
   if (gets_new_row) {
     ++state;

@@ -119,10 +119,12 @@ class VersionDelta {
     RowIndex rows;
     // Ascending, and never empty. Guarded by `mutex_`.
     std::deque<PastRows> history;
+    // Whether the present write has changed `rows`.
+    bool is_changed = false;
   };
 
   void ApplyUpdate(const ProjectedWrite& write);
-  void ApplyUpsert(ProjectedWrite& write, TimePoint now);
+  void ApplyUpsert(ProjectedWrite& write);
   // Removes the row of `id`, whether it is in the lists or written.
   void HideId(uint64_t id, bool gets_new_row);
   Shard* FindLocalShard(uint64_t id);

@@ -87,12 +87,9 @@ class VersionDeltaTest : public testing::TestWithParam<uint64_t> {
     message.mutable_conditions(0)->add_values()->set_int_value(30);
     CodeFilter filter = CodeFilter::Compile(codec_.ToProto().attributes(), message).value();
     filter.ApplyUpdates(codec_.ToProto().attributes(), delta.updates, revision, std::array{1.0F});
-    const auto is_eligible = [&](const WrittenRow& row) {
-      return filter.MatchesWrittenRow(row.id, row.GetTuple(), row.revision);
-    };
     RowSearch search;
-    search.Start(rows, {kL2, query_, revision, k, HUGE_VALF, /*recall_target=*/0.9, is_eligible,
-                        CompileTagConditions(codec_.ToProto().attributes(), filter)});
+    search.Start(rows, {kL2, query_, revision, k, HUGE_VALF, /*recall_target=*/0.9,
+                        /*is_eligible=*/{}, &filter});
     while (!search.IsDone()) search.ScanNextCells();
     search.AppendResults(results);
     std::ranges::sort(results);

@@ -47,14 +47,9 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
                                                   const pb::ShardRequest& request,
                                                   const CodeFilter* filter,
                                                   WrittenRowResults& results) {
-  const auto is_eligible = [&request, filter](const WrittenRow& row) {
-    return (filter == nullptr || filter->MatchesWrittenRow(row.id, row.GetTuple(), row.revision)) &&
-           !std::ranges::binary_search(request.exclude_ids(), row.id);
+  const auto is_eligible = [&request](const WrittenRow& row) {
+    return !std::ranges::binary_search(request.exclude_ids(), row.id);
   };
-  std::vector<TagCondition> tag_conditions;
-  if (filter != nullptr) {
-    tag_conditions = CompileTagConditions(scope.data().codec().ToProto().attributes(), *filter);
-  }
   const auto search = searches_.AcquireObject();
   search->Start(rows, {.metric = scope.data().codec().metric(),
                        .vector = request.query(),
@@ -63,7 +58,7 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
                        .max_distance = request.max_distance(),
                        .recall_target = scope.data().manifest().promise().target(),
                        .is_eligible = is_eligible,
-                       .tag_conditions = std::move(tag_conditions)});
+                       .filter = filter});
   const auto search_for = [&search](Duration duration) {
     const TimePoint end_time = Clock::now() + duration;
     while (!search->IsDone() && Clock::now() < end_time) search->ScanNextCells();
