@@ -17,8 +17,8 @@ Options without a figure were rejected by reasoning and not built.
 | One etcd key for all, twice a second, at most 8 KiB/s | 0.5 s up to 250 logs, 2 s at 1,000 | At most 90 MB in three hours | Adopted |
 
 The interval matters only if the leader and every node are killed within it, and the object is then lost. A leader that
-shuts down writes the key, a build's head is written before its version exists, and a new leader waits up to 2 s for the
-nodes' reports. A starting node reads the key too, or it would answer from the shortened log until the leader objects.
+shuts down writes the key, and a new leader waits up to 2 s for the nodes' reports. A starting node reads the key too, or
+it would answer from the shortened log until the leader objects.
 
 Base revisions and reports are only lower bounds. My first design took them for the head: a missing log then looked like
 one that the served version had merged completely. Without a recorded head, only `repair-log` continues.

@@ -46,8 +46,17 @@ Start markers hold the window too. Otherwise a retry after a compaction would be
 
 A leader cannot simply vouch for its own head: until it writes, its predecessor is not fenced. An empty record at the
 start of each term would fence it, at one upload for each index, and with revisions that change without writes. Instead a
-leader acknowledges only within 4 s of a confirmation by etcd, and its successor reads each log once more after 5.5 s. The
-price is that a change of leader during an outage of the store stops the queries of indexes with writes.
+leader acknowledges only within 4 s of a confirmation by etcd, and its successor reads each log once more after 5.5 s. By
+itself, that stops the queries of indexes with writes if the leader changes during an outage of the store.
+
+| Option for that case | Verdict |
+| --- | --- |
+| Vouch for the head in etcd | Wrong: it can lack the last 0.5 s |
+| Mark that head as final when the leader is idle, and remove the mark before the next write | An etcd commit in the first write after each pause. A leader of 0.5.0 or an etcd snapshot leaves a false mark |
+| The highest revision of a quorum of nodes | Wrong: an acknowledgement waits for no node |
+| The highest revision of all nodes | Adopted. A writer receives its acknowledgement through a node, so that node knows it |
+
+A node that is down may have been the only one to know a write, so queries are then still refused.
 
 Nodes first read the store only after 3 s without the leader. A leader that dies after sending a segment to some nodes
 then left the others refusing that revision for so long. They now read it as soon as a poll fails.

@@ -190,6 +190,20 @@ def test_a_node_serves_with_either_the_store_or_a_controller(tmp_path):
         assert client.delete("items", [8], request_id="stalled") == 2
 
 
+def test_nodes_serve_through_a_change_of_leader_without_the_store(tmp_path):
+    with ProxiedCluster(tmp_path, nodes=2, **OPTIONS) as cluster:
+        build_index(cluster)
+        cluster.connect("node0").delete("items", [7])
+        client = cluster.connect("node1")
+        assert find_deleted_ids(client, min_revision=1) == {7}
+        with cluster.disconnect_store():
+            cluster.kill("controller0")
+            cluster.restart("controller0", wait=False)
+            time.sleep(MAX_STALENESS_SECONDS)
+            wait_until(lambda: try_search_all(client) is not None, timeout=60)
+            assert find_deleted_ids(client) == {7}
+
+
 def test_s3_must_keep_the_condition_and_may_lose_responses(start_cluster, tmp_path):
     put_numbers = itertools.count()
 

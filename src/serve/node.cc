@@ -163,8 +163,8 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
 
   absl::Status StartWritePath(EtcdClient& etcd, ObjectStore& store) {
     ASSIGN_OR_RETURN(log_client_, LogClient::Create(options_.controller_addresses, *security_));
-    log_follower_ =
-        std::make_unique<PollingFollower>(store, *log_client_, [&etcd](const std::string& index) {
+    log_follower_ = std::make_unique<PollingFollower>(
+        store, *log_client_, options_.state.node_id, [&etcd](const std::string& index) {
           return FindLogHead(ReadLogHeads(etcd).value_or(pb::LogHeads()), index).value_or(0);
         });
     options_.state.log_follower = log_follower_.get();

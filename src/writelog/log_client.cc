@@ -1,5 +1,6 @@
 #include "writelog/log_client.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -102,10 +103,19 @@ void LogClient::FinishAttempt(const std::shared_ptr<AppendCall>& call, Attempt& 
   {
     const std::lock_guard lock(mutex_);
     leader_index_ = attempt.controller_index;
+    if (status.ok()) {
+      uint64_t& revision = acknowledged_revisions_[call->request.index()];
+      revision = std::max(revision, attempt.response.revision());
+    }
   }
   if (status.ok()) return call->on_done(attempt.response.revision());
   const absl::Status error = FromGrpcStatus(status);
   call->on_done(call->is_outcome_unknown ? MarkOutcomeUnknown(error) : error);
+}
+
+std::map<std::string, uint64_t> LogClient::TakeAcknowledgedRevisions() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(acknowledged_revisions_, {});
 }
 
 void LogClient::StopAppends() {

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -35,6 +36,8 @@ class LogClient {
   void StartAppend(pb::AppendRequest request, TimePoint deadline, AppendCallback on_done);
   // Fails the running appends and all later ones, and waits for their callbacks.
   void StopAppends();
+  // By index, the highest revision that a callback has received since the previous call.
+  std::map<std::string, uint64_t> TakeAcknowledgedRevisions();
 
   // Polls one controller, and another in the next call if that fails. An answer also moves the
   // appends that are waiting for another controller, which may be paused. Blocks.
@@ -62,6 +65,7 @@ class LogClient {
   bool is_stopped_ = false;
   size_t leader_index_ = 0;
   size_t poll_index_ = 0;
+  std::map<std::string, uint64_t> acknowledged_revisions_;
   std::set<std::shared_ptr<Attempt>> attempts_;
 };
 

@@ -1,6 +1,7 @@
 #include "writelog/log_feed.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "util/status_macros.h"
@@ -17,13 +18,23 @@ constexpr size_t kResponseBytes = size_t{16} << 20;
 constexpr Duration kReportLifetime = std::chrono::seconds(3);
 constexpr Duration kBacklogReportLifetime = std::chrono::seconds(1);
 
+uint64_t GetAgeMicroseconds(LeaseTime time, LeaseTime now) {
+  return std::chrono::ceil<std::chrono::microseconds>(std::max(now - time, Duration::zero()))
+      .count();
+}
+
 }  // namespace
 
 void LogFeed::PublishUpdate(pb::LogUpdate update) {
   const std::lock_guard lock(mutex_);
+  AddUpdate(std::move(update));
+}
+
+void LogFeed::AddUpdate(pb::LogUpdate update) {
   const auto [entry, is_new] = heads_.try_emplace(update.index());
   pb::LogUpdate& head = entry->second;
-  if (!is_new && head.head_revision() == update.head_revision() &&
+  update.set_head_revision(std::max(update.head_revision(), head.head_revision()));
+  if (!is_new && update.segment().empty() && head.head_revision() == update.head_revision() &&
       head.is_verified() == update.is_verified()) {
     return;
   }
@@ -56,6 +67,37 @@ LeaseTime LogFeed::GetConfirmationTime() const {
   return confirmation_time_;
 }
 
+void LogFeed::SetNodeIds(const std::set<std::string>& node_ids) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(report_times_, [&](const auto& entry) { return !node_ids.contains(entry.first); });
+  for (const std::string& node_id : node_ids) report_times_.try_emplace(node_id, LeaseTime::min());
+}
+
+void LogFeed::AcceptRevisions(const pb::PollLogsRequest& request) {
+  for (const auto& [index, report] : request.reports()) {
+    uint64_t& known_revision = known_revisions_[index];
+    if (report.known_revision() <= known_revision) continue;
+    known_revision = report.known_revision();
+    const auto head = heads_.find(index);
+    if (head != heads_.end() && head->second.is_verified()) continue;
+    pb::LogUpdate update;
+    update.set_index(index);
+    update.set_head_revision(known_revision);
+    AddUpdate(std::move(update));
+  }
+  if (request.cursor().feed_id() != feed_id_) return;
+  if (reporting_followers_.insert(request.follower_id()).second) follower_added_.NotifyAll();
+  if (const auto node = report_times_.find(request.node_id()); node != report_times_.end()) {
+    node->second =
+        std::max(node->second, LeaseTime(std::chrono::nanoseconds(request.cursor().time_ns())));
+  }
+}
+
+LeaseTime LogFeed::GetOldestReportTime() const {
+  return report_times_.empty() ? LeaseTime::min()
+                               : std::ranges::min(report_times_ | std::views::values);
+}
+
 bool LogFeed::IsRetained(const pb::FeedCursor& cursor) const {
   return cursor.feed_id() == feed_id_ && cursor.update_count() <= update_count_ &&
          update_count_ - cursor.update_count() <= updates_.size();
@@ -69,10 +111,7 @@ void LogFeed::StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse
   if (!request.reports_load()) last_poll_without_load_reports_ = now;
   followers_.erase(request.follower_id());
   if (!request.reports().empty()) followers_[request.follower_id()] = {now, request.reports()};
-  if (poll.cursor.feed_id() == feed_id_ &&
-      reporting_followers_.insert(request.follower_id()).second) {
-    follower_added_.NotifyAll();
-  }
+  AcceptRevisions(request);
   if (stop_error_.ok() && IsRetained(poll.cursor) && poll.cursor.update_count() == update_count_) {
     waiting_polls_.push_back(std::move(poll));
   } else {
@@ -102,10 +141,15 @@ absl::Status LogFeed::FillResponse(const Poll& poll) const {
     for (const auto& [index, head] : heads_) *response.add_updates() = head;
   }
   response.mutable_cursor()->set_feed_id(feed_id_);
+  response.mutable_cursor()->set_time_ns(GetLeaseTime().time_since_epoch() /
+                                         std::chrono::nanoseconds(1));
   response.mutable_cursor()->set_update_count(update_count_ - omitted_count);
   if (omitted_count == 0 && confirmation_time_ != LeaseTime::min()) {
-    const Duration age = std::max(poll.arrival_time - confirmation_time_, Duration::zero());
-    response.set_age_us(std::chrono::ceil<std::chrono::microseconds>(age).count());
+    response.set_age_us(GetAgeMicroseconds(confirmation_time_, poll.arrival_time));
+  }
+  if (const LeaseTime time = GetOldestReportTime();
+      omitted_count == 0 && time != LeaseTime::min()) {
+    response.set_report_age_us(GetAgeMicroseconds(time, poll.arrival_time));
   }
   lock.unlock();
   for (const auto& update : updates) *response.add_updates() = *update;
@@ -142,11 +186,13 @@ bool LogFeed::HasFollowerWithoutLoadReports() const {
 pb::LogReport LogFeed::GetReport(const std::string& index) const {
   pb::LogReport result;
   const std::lock_guard lock(mutex_);
+  if (const auto known = known_revisions_.find(index); known != known_revisions_.end()) {
+    result.set_known_revision(known->second);
+  }
   for (const auto& [id, follower] : followers_) {
     const auto entry = follower.reports.find(index);
     if (entry == follower.reports.end()) continue;
     const pb::LogReport& report = entry->second;
-    result.set_known_revision(std::max(result.known_revision(), report.known_revision()));
     if (!report.refusal().empty()) result.set_refusal(report.refusal());
     if (report.is_behind() && GetLeaseTime() - follower.time < kBacklogReportLifetime) {
       result.set_is_behind(true);

@@ -34,6 +34,10 @@ class LogFeed {
   void SetConfirmationTime(LeaseTime time);
   LeaseTime GetConfirmationTime() const;
 
+  // The nodes that can have acknowledged a write. While all of them poll, their reports prove the
+  // heads that are not verified.
+  void SetNodeIds(const std::set<std::string>& node_ids);
+
   // Fills `response` and calls `on_done` on another thread.
   void StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse& response,
                  PollCallback on_done);
@@ -65,7 +69,10 @@ class LogFeed {
     google::protobuf::Map<std::string, pb::LogReport> reports;
   };
 
-  // These three require `mutex_`.
+  // These require `mutex_`.
+  void AddUpdate(pb::LogUpdate update);
+  void AcceptRevisions(const pb::PollLogsRequest& request);
+  LeaseTime GetOldestReportTime() const;
   bool IsRetained(const pb::FeedCursor& cursor) const;
   void ReleaseWaitingPolls();
   void EvictUpdates();
@@ -88,6 +95,10 @@ class LogFeed {
   // Those that have polled after their first response, and so know that the leader is new.
   std::set<uint64_t> reporting_followers_;
   SteadyConditionVariable follower_added_;
+  // By index, the highest of all reports.
+  std::map<std::string, uint64_t> known_revisions_;
+  // For each of SetNodeIds, a time before its last report.
+  std::map<std::string, LeaseTime> report_times_;
   LeaseTime last_poll_without_load_reports_ = LeaseTime::min();
   // Copying a segment for every node must not delay the next commit.
   ThreadPool response_pool_{4};

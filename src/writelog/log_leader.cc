@@ -326,7 +326,7 @@ absl::StatusOr<LogEnd> LogLeader::FindEnd(const Log& log, const pb::IndexRecord&
   for (const auto& [number, version] : record.versions()) {
     base_revision = std::max(base_revision, version.summary().base_revision());
   }
-  // A head is recorded before a build uses it, so a lower one is from an old etcd snapshot.
+  // A recorded head below a base revision is outdated, as in an old etcd snapshot.
   const LogEvidence evidence = {
       .known_revision =
           std::max({recorded_revision.value_or(0), base_revision, log.head_revision.load(),
@@ -555,6 +555,7 @@ void LogLeader::MaintainLogs() {
                                     "the write has waited for the object store, or for "
                                     "nodes to apply earlier writes and report their RAM"));
   const std::vector<std::string> indexes = catalog_->ListIndexesWithWrites();
+  if (!indexes.empty()) feed_.SetNodeIds(catalog_->ListNodeIds());
   const std::lock_guard lock(mutex_);
   for (const std::string& index : indexes) {
     Log& log = GetLog(index);

@@ -4,7 +4,7 @@
 // The store alone orders the segments. Leadership matters only for the nodes' freshness: a leader
 // acknowledges writes for kLeaseDuration after etcd has last confirmed it, so a successor that
 // reads a log kFencingDelay into its term knows every acknowledged write from then on, even without
-// the store.
+// the store. Until then, it relays the revisions that the nodes have acknowledged.
 #pragma once
 
 #include <atomic>
@@ -48,8 +48,9 @@ class LogCatalog {
   virtual std::vector<std::string> ListIndexesWithWrites() = 0;
   // Returns OK once every node that serves knows IndexRecord.has_writes.
   virtual absl::Status EnableWrites(const std::string& index) = 0;
-  // Does no I/O.
+  // These two do no I/O. The list also has the nodes that are down.
   virtual size_t CountRunningNodes() = 0;
+  virtual std::set<std::string> ListNodeIds() = 0;
   // False while a node of release 0.5.0 runs. Does no I/O.
   virtual bool DoAllNodesSendWriteToken() = 0;
   // See head_record.h.
@@ -84,7 +85,7 @@ class LogLeader {
   // Makes the log empty if `index` has one and is dropped. Blocks.
   absl::Status DiscardRecordsIfDropped(const std::string& index);
 
-  // Like ReadLogRange, but includes a lost end if its extent is known, and records the head, which
+  // Like ReadLogRange, but includes a lost end if its extent is known, and notes the head, which
   // may become a base revision. `index` has writes. Blocks.
   absl::StatusOr<LogRange> ReadRange(const std::string& index);
   // See AdminService. `accepts_backup` skips LogCatalog::CheckStoreIsCurrent. Blocks.

@@ -51,6 +51,10 @@ class FakeCatalog final : public LogCatalog {
   }
 
   size_t CountRunningNodes() override { return node_count; }
+  std::set<std::string> ListNodeIds() override {
+    const std::lock_guard lock(mutex);
+    return node_ids;
+  }
   absl::StatusOr<pb::LogHeads> ReadHeads() override {
     const std::lock_guard lock(mutex);
     return heads;
@@ -66,6 +70,7 @@ class FakeCatalog final : public LogCatalog {
 
   std::mutex mutex;
   pb::LogHeads heads;
+  std::set<std::string> node_ids;
   std::atomic<size_t> node_count = 0;
   bool DoAllNodesSendWriteToken() override { return !has_old_node; }
 
@@ -353,6 +358,62 @@ TEST_F(LogServiceTest, ANewLeaderWaitsForTheReportOfANodeBeforeItWrites) {
   ASSERT_OK(store_.Delete(store_.List("log/items/segments").value().front().key));
   StartTerm(first_);
   EXPECT_THAT(AppendId(3), IsError(StatusCode::kDataLoss, "a node has revision 2"));
+}
+
+class TwoNodeLogTest : public LogServiceTest {
+ protected:
+  // Replaces the leader once the store is down, and waits until earlier observations have expired.
+  void ChangeLeaderWithoutTheStore(std::set<std::string> node_ids) {
+    store_.set_available(false);
+    {
+      const std::lock_guard lock(catalog_->mutex);
+      catalog_->node_ids = std::move(node_ids);
+    }
+    StartTerm(first_);
+    std::this_thread::sleep_for(kMaxStaleness);
+  }
+
+  std::unique_ptr<LogClient> CreateClient() const {
+    return LogClient::Create({first_.server->address(), second_.server->address()}, *security_)
+        .value();
+  }
+
+  const std::unique_ptr<LogClient> client_a_ = CreateClient();
+  const std::unique_ptr<LogClient> client_b_ = CreateClient();
+  PollingFollower node_a_{store_, *client_a_, "a"};
+  PollingFollower node_b_{store_, *client_b_, "b"};
+};
+
+TEST_F(TwoNodeLogTest, OnlyTheReportsOfAllNodesProveFreshnessWithoutTheStore) {
+  Subscriber subscriber_a(node_a_);
+  Subscriber subscriber_b(node_b_);
+  subscriber_a.WaitForIds(1);
+  subscriber_b.WaitForIds(1);
+  ChangeLeaderWithoutTheStore({"a", "b", "c"});
+  EXPECT_THAT(subscriber_a->CheckFreshness(), IsError(StatusCode::kUnavailable, "10 s behind"));
+  {
+    const std::lock_guard lock(catalog_->mutex);
+    catalog_->node_ids.erase("c");
+  }
+  EXPECT_TRUE(WaitUntil([&] { return subscriber_a->CheckFreshness().ok(); }));
+}
+
+TEST_F(TwoNodeLogTest, AWriteThatOnlyItsNodeHasSeenMakesTheOthersStale) {
+  // Node b polls nothing before its first subscription.
+  absl::Notification is_acknowledged;
+  client_b_->StartAppend(CreateDeleteCall(2, 2), Clock::now() + std::chrono::minutes(2),
+                         [&](const auto&) { is_acknowledged.Notify(); });
+  is_acknowledged.WaitForNotification();
+  EndTerm();
+  // Both nodes then observe revision 1, as if they had read the store before the write.
+  ASSERT_OK(store_.Delete(store_.List("log/items/segments").value().front().key));
+  Subscriber subscriber_a(node_a_);
+  Subscriber subscriber_b(node_b_);
+  subscriber_a.WaitForIds(1);
+  subscriber_b.WaitForIds(1);
+  ChangeLeaderWithoutTheStore({"a", "b"});
+  EXPECT_TRUE(WaitUntil([&] { return subscriber_a->GetHeadRevision() == 2; }));
+  EXPECT_THAT(subscriber_a->CheckFreshness(), IsError(StatusCode::kUnavailable, "10 s behind"));
 }
 
 TEST_F(LogServiceTest, ADroppedIndexPassesNoWriteToItsSuccessor) {

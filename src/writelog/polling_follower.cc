@@ -121,10 +121,11 @@ auto PollingFollower::Log::FindSegment(uint64_t revision) const
   return is_found ? entry : segments.end();
 }
 
-PollingFollower::PollingFollower(ObjectStore& store, LogClient& client,
+PollingFollower::PollingFollower(ObjectStore& store, LogClient& client, std::string node_id,
                                  RecordedHeadReader read_recorded_head)
     : store_(store),
       client_(client),
+      node_id_(std::move(node_id)),
       read_recorded_head_(std::move(read_recorded_head)),
       reported_thread_count_(GetAvailableCpuCount() / 2),
       reporter_(client, [this] { return MeasureLoad(); }),
@@ -141,7 +142,9 @@ PollingFollower::~PollingFollower() {
 
 PollingFollower::Log& PollingFollower::GetLog(const std::string& index) {
   if (logs_.empty()) log_added_.NotifyAll();
-  return logs_.try_emplace(index, store_, index).first->second;
+  const auto [entry, is_new] = logs_.try_emplace(index, store_, index);
+  if (is_new) ++unobserved_log_count_;
+  return entry->second;
 }
 
 std::unique_ptr<LogSubscription> PollingFollower::Subscribe(SubscriptionOptions options) {
@@ -205,6 +208,7 @@ void PollingFollower::StartHeadReadIfStale(Log& log) {
 
 void PollingFollower::ObserveHead(Log& log, uint64_t head_revision, LeaseTime time) {
   log.head_revision = std::max(log.head_revision, head_revision);
+  if (log.observation_time == LeaseTime::min() && time != LeaseTime::min()) --unobserved_log_count_;
   log.observation_time = std::max(log.observation_time, time);
   if (time != LeaseTime::min()) {
     for (const auto& subscription : log.subscriptions) {
@@ -217,7 +221,9 @@ void PollingFollower::ObserveHead(Log& log, uint64_t head_revision, LeaseTime ti
 void PollingFollower::MaintainLogs() {
   const std::lock_guard lock(mutex_);
   for (auto& [index, log] : logs_) {
-    ObserveHead(log, log.leader_revision, log.is_verified ? leader_time_ : LeaseTime::min());
+    const LeaseTime report_time =
+        log.observation_time == LeaseTime::min() ? LeaseTime::min() : report_time_;
+    ObserveHead(log, log.leader_revision, log.is_verified ? leader_time_ : report_time);
     StartHeadReadIfStale(log);
   }
 }
@@ -367,14 +373,19 @@ void PollingFollower::ApplySegments(Subscription& subscription,
 
 void PollingFollower::AddReports(bool may_have_new_leader, pb::PollLogsRequest& request) {
   request.clear_reports();
+  for (const auto& [index, revision] : client_.TakeAcknowledgedRevisions()) {
+    Log& log = GetLog(index);
+    log.acknowledged_revision = std::max(log.acknowledged_revision, revision);
+    changed_logs_.insert(&log);
+  }
+  request.set_node_id(unobserved_log_count_ == 0 ? node_id_ : "");
   if (may_have_new_leader) {
     for (auto& [index, log] : logs_) changed_logs_.insert(&log);
   }
   std::erase_if(changed_logs_, [&](const Log* log) {
     pb::LogReport report;
-    if (may_have_new_leader || log->head_revision > log->leader_revision) {
-      report.set_known_revision(log->head_revision);
-    }
+    const uint64_t revision = std::max(log->head_revision, log->acknowledged_revision);
+    if (may_have_new_leader || revision > log->leader_revision) report.set_known_revision(revision);
     report.set_refusal(log->refusal);
     if (report.ByteSizeLong() == 0) return true;
     (*request.mutable_reports())[log->stored.index()] = std::move(report);
@@ -387,7 +398,7 @@ void PollingFollower::AcceptResponse(const pb::PollLogsResponse& response, bool 
   disconnection_time_.reset();
   if (is_new_leader) {
     reporter_.NotifyProgress();
-    leader_time_ = LeaseTime::min();
+    leader_time_ = report_time_ = LeaseTime::min();
     for (auto& [index, log] : logs_) {
       log.leader_revision = 0;
       log.is_verified = false;
@@ -452,6 +463,9 @@ void PollingFollower::PollUntilStopped(const std::stop_token& stop_token) {
     lock.lock();
     if (response.ok() && response->has_age_us()) {
       leader_time_ = send_time - std::chrono::microseconds(response->age_us());
+    }
+    if (response.ok() && response->has_report_age_us()) {
+      report_time_ = send_time - std::chrono::microseconds(response->report_age_us());
     }
   }
 }

@@ -31,7 +31,7 @@ class PollingFollower final : public LogFollower {
   using RecordedHeadReader = std::function<uint64_t(const std::string& index)>;
 
   // Sends nothing until the first subscription. The references must outlive the object.
-  PollingFollower(ObjectStore& store, LogClient& client,
+  PollingFollower(ObjectStore& store, LogClient& client, std::string node_id = "",
                   RecordedHeadReader read_recorded_head = nullptr);
   ~PollingFollower() override;
 
@@ -63,6 +63,9 @@ class PollingFollower final : public LogFollower {
     std::vector<std::shared_ptr<Subscription>> subscriptions;
     // The highest that any source has shown.
     uint64_t head_revision = 0;
+    // The highest that this node has returned to a writer. Its segment usually follows at once, so
+    // it causes no read of the store.
+    uint64_t acknowledged_revision = 0;
     // From the present leader.
     uint64_t leader_revision = 0;
     bool is_verified = false;
@@ -101,6 +104,7 @@ class PollingFollower final : public LogFollower {
 
   ObjectStore& store_;
   LogClient& client_;
+  const std::string node_id_;
   const RecordedHeadReader read_recorded_head_;
   const uint64_t follower_id_ = GenerateRandomId();
   // Half of the CPUs are left to the queries.
@@ -113,6 +117,11 @@ class PollingFollower final : public LogFollower {
   std::set<Log*> changed_logs_;
   // Every verified `leader_revision` has the writes that were acknowledged before this time.
   LeaseTime leader_time_ = LeaseTime::min();
+  // The same for the others.
+  LeaseTime report_time_ = LeaseTime::min();
+  // Of `logs_` without an observation. An earlier process of this node may have acknowledged writes
+  // to them.
+  size_t unobserved_log_count_ = 0;
   // Since when polls have failed.
   std::optional<LeaseTime> disconnection_time_;
   // Ends the running poll, so that the next one brings a changed report.

@@ -1,6 +1,7 @@
 #include "control/writes/fleet_write_logs.h"
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -69,6 +70,17 @@ class FleetLogCatalog final : public LogCatalog {
     return std::ranges::none_of(catalog.nodes, [&](const auto& node) {
       return node.second->release().empty() && catalog.IsNodeRunning(node.first);
     });
+  }
+
+  std::set<std::string> ListNodeIds() override {
+    // Before the recovery, or after a loss of etcd, the nodes' records are incomplete.
+    const auto cluster = leader_.sync().Read(
+        [](const CatalogReplica& replica, LeaseTime) { return replica.records().cluster; });
+    std::set<std::string> node_ids(cluster->members().begin(), cluster->members().end());
+    if (node_ids.empty()) return {};
+    const Catalog catalog = leader_.editor().GetWatchedCopy();
+    for (const auto& [node_id, node] : catalog.nodes) node_ids.insert(node_id);
+    return node_ids;
   }
 
   absl::StatusOr<pb::LogHeads> ReadHeads() override { return ReadLogHeads(etcd_); }
