@@ -1,5 +1,6 @@
 """No build, publication, rollback, compaction or trimming loses a write or revives a row."""
 
+import functools
 import signal
 import time
 
@@ -97,17 +98,18 @@ class MirroredIndex:
         return sum(len(names) for _, _, names in directory.walk())
 
 
+def start_mirrored_index(start_cluster, settings=None, nodes=1):
+    cluster = start_cluster(
+        nodes=nodes, workers=1, drives_per_node=1, settings=SETTINGS | (settings or {})
+    )
+    index = MirroredIndex(cluster)
+    index.build_version(**index.export_rows())
+    return index
+
+
 @pytest.fixture
 def start_index(start_cluster):
-    def start(settings=None, nodes=1):
-        cluster = start_cluster(
-            nodes=nodes, workers=1, drives_per_node=1, settings=SETTINGS | (settings or {})
-        )
-        index = MirroredIndex(cluster)
-        index.build_version(**index.export_rows())
-        return index
-
-    return start
+    return functools.partial(start_mirrored_index, start_cluster)
 
 
 def test_every_kind_of_version_has_every_write(start_index):
@@ -175,7 +177,8 @@ def test_compaction_and_build_both_survive_a_change_of_leader(start_index):
     index.write_rows()
     cluster.start()
     for version in (2, 3):
-        cluster.run("attach", "items", version, check=version == 2)
+        assert cluster.run_json("attach", "items", version)["state"] == "published"
+    assert index.get_versions()["standby"]["version"] == 3
     assert index.get_versions()["serving"]["summary"]["input_version"] == 2
     index.check_rows()
 

@@ -11,6 +11,7 @@
 #include "build/compaction/compaction.h"
 #include "build/planning/build_history.h"
 #include "build/planning/stage_builder.h"
+#include "build/stages/drift_correction.h"
 #include "build/stages/merge_writes.h"
 #include "build/stages/stages.h"
 #include "build/task/shuffle.h"
@@ -190,6 +191,7 @@ absl::StatusOr<StagePlan> PlanNextStage(const pb::BuildSpec& spec,
   ASSIGN_OR_RETURN(pb::BuildSpec normalized_spec, NormalizeBuildSpec(spec));
   BuildHistory history(std::move(normalized_spec), complete_stages, store, *cache);
   RETURN_IF_ERROR(history.Initialize());
+  if (spec.correction().has_shortfall_region()) return PlanShortfallRegion(history);
   if (complete_stages.empty()) return PlanPinStage(history);
   ASSIGN_OR_RETURN(StagePlan shuffle, PlanShuffleStage(history));
   if (!shuffle.tasks.empty()) return shuffle;

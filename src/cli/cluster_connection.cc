@@ -1,5 +1,6 @@
 #include "cli/cluster_connection.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -76,6 +77,9 @@ absl::StatusOr<v1::VersionInfo> ClusterConnection::FindVersion(
     is_served = true;
   }
   if (selector.version != 0) {
+    for (const v1::VersionInfo& version : index.versions()) {
+      if (std::ranges::count(version.replaced_versions(), selector.version) != 0) return version;
+    }
     return absl::NotFoundError(
         absl::StrCat("index ", selector.index, " has no version ", selector.version));
   }

@@ -1,6 +1,7 @@
 #include "control/controller.h"
 
 #include <algorithm>
+#include <functional>
 #include <future>
 #include <optional>
 #include <thread>
@@ -66,7 +67,8 @@ class ElectedController final : public Controller {
         connectivity_(etcd_, *security_, store_),
         dependencies_(etcd_, *store_, options_.etcd_history_retention),
         admin_service_(CreateAdminService(
-            fleet_, log_leader_, [this] { return dependencies_.GetWarnings(); }, *security_)),
+            fleet_, log_leader_, std::bind_front(&ElectedController::Publish, this),
+            [this] { return dependencies_.GetWarnings(); }, *security_)),
         schema_service_(CreateSchemaService(fleet_, *store_, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
         worker_service_(CreateWorkerService(builds_, *security_)),
@@ -191,6 +193,12 @@ class ElectedController final : public Controller {
     compactor.reset();
     if (builds.ok()) (*builds)->Stop();
     write_logs->leader()->WaitUntilStopped();
+  }
+
+  absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
+                                        const std::stop_token& stop_token) {
+    ASSIGN_OR_RETURN(const std::shared_ptr<BuildManager> builds, builds_.Get());
+    return builds->Publish(request, stop_token);
   }
 
   absl::Status WaitUntilTermEnds(const Leadership& leadership, const std::stop_token& stop_token) {

@@ -98,9 +98,13 @@ AnswerScore ScoreAnswer(const pb::SampledAnswer& answer, std::span<const ExactNe
   AnswerScore score{.recall = scorer.ComputeRecall(answer.ids(), answer.k())};
   if (first_write_revisions.empty() || neighbors.empty()) return score;
   const absl::flat_hash_set<uint64_t> result_ids(answer.ids().begin(), answer.ids().end());
-  // No particular one of the ties that extend beyond k must be in the answer.
-  const auto [first_tie, tie_end] = scorer.FindTieGroup(answer.k());
-  for (const ExactNeighbor& row : neighbors.first(tie_end <= answer.k() ? tie_end : first_tie)) {
+  const uint32_t depth = answer.merged().has_needed_depth()
+                             ? std::min(answer.k(), answer.merged().needed_depth())
+                             : answer.k();
+  if (depth == 0) return score;
+  // No particular one of the ties that extend beyond `depth` must be in the answer.
+  const auto [first_tie, tie_end] = scorer.FindTieGroup(depth);
+  for (const ExactNeighbor& row : neighbors.first(tie_end <= depth ? tie_end : first_tie)) {
     const auto write = first_write_revisions.find(row.id);
     if (write == first_write_revisions.end() || write->second > answer.revision()) continue;
     ++score.written_neighbor_count;

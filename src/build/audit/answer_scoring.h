@@ -26,6 +26,7 @@ using StageFunction = absl::FunctionRef<absl::StatusOr<StageResults>(StagePlan)>
 struct AnswerScore {
   double recall = 0;
   // The exact neighbors that were upserted after the base revision, and those that the answer has.
+  // Only those within pb::MergedAnswer::needed_depth count.
   uint32_t written_neighbor_count = 0;
   uint32_t written_hit_count = 0;
   // That of the `merged` answer; see ScoreMergedAnswer.

@@ -1,6 +1,8 @@
 #include "build/stages/drift_correction.h"
 
+#include "build/stages/draft_manifest.h"
 #include "index/encoding/codec.h"
+#include "index/query/shortfall_regions.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
@@ -41,6 +43,18 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
     *report.mutable_exclusion_limits() = served.recall_report().exclusion_limits();
   }
   return next;
+}
+
+absl::StatusOr<StagePlan> PlanShortfallRegion(BuildHistory& history) {
+  const pb::BuildSpec& spec = history.spec();
+  ASSIGN_OR_RETURN(auto manifest, ReadManifest(history.store(), spec.base_manifest()));
+  const uint32_t format_version = manifest.format_version();
+  SetVersionIdentity(spec, manifest);
+  manifest.set_format_version(format_version);
+  AddShortfallRegion(spec.correction().shortfall_region(), *manifest.mutable_probe_model());
+  StagePlan plan{.name = "done", .progress_begin = 1, .progress_end = 1};
+  ASSIGN_OR_RETURN(plan.manifest, history.WritePlanMessage("manifest", manifest));
+  return plan;
 }
 
 }  // namespace flashvec

@@ -4,6 +4,8 @@
 #include <absl/status/statusor.h>
 
 #include "build/calibration/calibration.h"
+#include "build/planning/build_history.h"
+#include "build/planning/stage_plan.h"
 #include "build/task/task_context.h"
 
 namespace flashvec {
@@ -15,5 +17,8 @@ namespace flashvec {
 absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
     const TaskContext& context, const pb::CalibrationState& state,
     std::span<const pb::CalibrationSamples> blocks);
+
+// The whole build for a DriftCorrection with a `shortfall_region`. It has no tasks.
+absl::StatusOr<StagePlan> PlanShortfallRegion(BuildHistory& history);
 
 }  // namespace flashvec

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <numeric>
 #include <string>
 #include <utility>
 #include <vector>
@@ -30,6 +31,8 @@ namespace {
 // A larger log is sampled for training. More queries would cost more CPU than they save reads.
 constexpr uint64_t kMinRowsPerTrainedQuery = 12;
 constexpr uint64_t kMaxTrainedQueryCount = 16'000'000;
+// The queries that a correction is for must not vanish among the stored ones.
+constexpr double kMaxStoredShareOfCorrection = 0.5;
 
 void AppendQuery(std::span<const float> query, double weight, WeightedRows& log) {
   log.rows.AppendRow(query);
@@ -82,21 +85,39 @@ const pb::ObjectRef* FindBaseManifest(const pb::BuildSpec& spec) {
   return spec.has_rebuilt_manifest() ? &spec.rebuilt_manifest() : nullptr;
 }
 
-// The nodes lose their live sample when they restart.
+// Fills `live` up to the size of `stored`, which is in random order. The added queries have at
+// most `max_weight_share` of the weight.
+void AppendStoredQueries(const WeightedRows& stored, double max_weight_share, WeightedRows& live) {
+  if (stored.weights.size() <= live.weights.size()) return;
+  const std::span weights = std::span(stored.weights).subspan(live.weights.size());
+  const double share = std::min(max_weight_share, static_cast<double>(weights.size()) /
+                                                      static_cast<double>(stored.weights.size()));
+  const double scale = share / (1 - share) *
+                       std::accumulate(live.weights.begin(), live.weights.end(), 0.0) /
+                       std::accumulate(weights.begin(), weights.end(), 0.0);
+  for (size_t row = live.weights.size(); row < stored.weights.size(); ++row) {
+    AppendQuery(stored.rows.row(row), scale * stored.weights[row], live);
+  }
+}
+
+// The nodes lose their live sample when they restart, and some traffic has few distinct queries. A
+// small sample needs wide margins, so the stored one completes it.
 absl::StatusOr<WeightedRows> ReadLiveOrStoredSample(const TaskContext& context, size_t dimension) {
   const pb::BuildSpec& spec = context.spec();
   ASSIGN_OR_RETURN(WeightedRows live, ReadLiveQueries(context, dimension));
   const pb::ObjectRef* base = FindBaseManifest(spec);
-  if (live.weights.size() >= kMinCalibrationQueryCount ||
-      (base == nullptr && !spec.has_served_manifest())) {
-    return live;
-  }
+  if (base == nullptr && !spec.has_served_manifest()) return live;
+  const bool has_enough_queries = live.weights.size() >= kMinCalibrationQueryCount;
   auto stored =
       ReadStoredSample(context, base != nullptr ? *base : spec.served_manifest(), dimension);
   // The served version may have expired.
-  if (base == nullptr && IsMissingOrDamaged(stored.status())) return live;
-  if (stored.ok() && stored->weights.empty()) return live;
-  return stored;
+  if ((base == nullptr || has_enough_queries) && IsMissingOrDamaged(stored.status())) return live;
+  RETURN_IF_ERROR(stored.status());
+  if (stored->weights.empty()) return live;
+  // A few queries may be a smoke test, unless an audit has found them below the target.
+  if (live.weights.empty() || (!has_enough_queries && !spec.has_correction())) return stored;
+  AppendStoredQueries(*stored, spec.has_correction() ? kMaxStoredShareOfCorrection : 1, live);
+  return live;
 }
 
 // Base vectors must not replace the real queries of a version's calibration.
@@ -202,7 +223,8 @@ absl::Status ReportTooFewQueries(TaskContext& context, size_t drawn_count,
                          ", and calibration needs ", kMinCalibrationQueryCount);
   const pb::BuildSpec& spec = context.spec();
   const bool has_sample = !spec.queries_file().empty() || spec.has_live_queries();
-  if (has_sample && spec.has_base_manifest()) {
+  // The new sample is the only purpose of a recalibration, but not of a reshard.
+  if (has_sample && spec.has_base_manifest() && !(spec.reshard() && spec.queries_file().empty())) {
     return absl::FailedPreconditionError(message + "; pass more with --queries");
   }
   RETURN_IF_ERROR(CheckBaseVectorsSuffice(context));

@@ -1,6 +1,7 @@
 #include "cli/commands/canary_check.h"
 
 #include <algorithm>
+#include <tuple>
 #include <vector>
 
 #include <absl/strings/str_format.h>
@@ -14,11 +15,26 @@ namespace {
 
 constexpr size_t kMaxQueryCount = 1000;
 constexpr Duration kQueryInterval = std::chrono::milliseconds(20);
+constexpr int kMaxAttemptCount = 6;
 constexpr Duration kQueryTimeout = std::chrono::seconds(30);
 // The build has verified the target. This allows for the error of a small sample.
 constexpr double kMaxRecallShortfall = 0.05;
 // Publish answers only when the nodes have loaded the version.
 constexpr auto kPublishTimeout = std::chrono::hours(24);
+
+// Returns the latest compaction of `version`, or `version` itself. If both have expired, returns
+// any version with its rows.
+absl::StatusOr<v1::VersionInfo> FindBuiltVersion(const ClusterConnection& cluster,
+                                                 const std::string& index, uint64_t version) {
+  ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster.GetIndex(index));
+  const auto get_rank = [&](const v1::VersionInfo& other) {
+    return std::tuple(std::ranges::count(other.replaced_versions(), version),
+                      other.version() == version, other.summary().input_version() == version);
+  };
+  const auto found = std::ranges::max_element(info.versions(), {}, get_rank);
+  if (found != info.versions().end() && found->summary().input_version() == version) return *found;
+  return absl::NotFoundError(absl::StrFormat("index %s has no version %d", index, version));
+}
 
 // Returns whether the input of `version` is served. `Publish` overrides a rollback and the order of
 // builds, so this refuses both. Recalibrations and rebuilds keep the `input_version`.
@@ -55,6 +71,7 @@ absl::Status SendPublish(const ClusterConnection& cluster, const v1::StartBuildR
   request.set_allow_space_change(build.allow_space_change());
   request.set_allow_schema_change(build.allow_schema_change());
   request.set_allow_missing_upserts(build.allow_missing_upserts());
+  request.set_allow_stale_export(build.allow_stale_export());
   return SendChange(cluster, &v1::AdminService::Stub::Publish, request,
                     {.request_timeout = kPublishTimeout})
       .status();
@@ -63,12 +80,12 @@ absl::Status SendPublish(const ClusterConnection& cluster, const v1::StartBuildR
 // Sends each query once, with values of k that cover the version's range.
 absl::StatusOr<BenchReport> MeasureCanary(const ClusterConnection& cluster,
                                           const std::string& index, const v1::VersionInfo& version,
-                                          MatrixView queries) {
+                                          MatrixView queries, Duration query_interval) {
   const v1::VersionSummary& summary = version.summary();
   std::vector<BenchRequest> schedule(std::min(queries.row_count(), kMaxQueryCount));
   for (uint32_t row = 0; row < schedule.size(); ++row) {
     const size_t k = summary.max_k() - (summary.max_k() - summary.min_k()) * row / schedule.size();
-    schedule[row] = {row * kQueryInterval, row, static_cast<uint32_t>(k)};
+    schedule[row] = {row * query_interval, row, static_cast<uint32_t>(k)};
   }
   const BenchOptions options{
       .query = {.index = index, .model_tag = summary.model_tag(), .version = version.version()},
@@ -77,6 +94,23 @@ absl::StatusOr<BenchReport> MeasureCanary(const ClusterConnection& cluster,
       .thread_count = 1};
   ASSIGN_OR_RETURN(BenchSession session, BenchSession::Create(cluster, queries, options));
   return session.RunTrace(schedule);
+}
+
+// A compaction of the canary fails the queries that name it. Each further attempt is shorter, so
+// that it fits between two compactions.
+absl::StatusOr<BenchReport> MeasureLatestCanary(const ClusterConnection& cluster,
+                                                const std::string& index, uint64_t version,
+                                                MatrixView queries) {
+  ASSIGN_OR_RETURN(v1::VersionInfo canary, FindBuiltVersion(cluster, index, version));
+  for (int attempt = 0;; ++attempt) {
+    auto report = MeasureCanary(cluster, index, canary, queries, kQueryInterval / (1 << attempt));
+    if ((report.ok() && report->latency.refused_count == 0) || attempt + 1 == kMaxAttemptCount) {
+      return report;
+    }
+    const uint64_t measured_version = canary.version();
+    ASSIGN_OR_RETURN(canary, FindBuiltVersion(cluster, index, version));
+    if (canary.version() == measured_version) return report;
+  }
 }
 
 absl::Status CheckReport(const BenchReport& report) {
@@ -101,12 +135,13 @@ absl::Status CheckAndPublishCanary(const ClusterConnection& cluster,
                                    const v1::StartBuildRequest& request, uint64_t version,
                                    MatrixView queries, CommandResult& result) {
   const std::string& index = request.index();
-  ASSIGN_OR_RETURN(const v1::VersionInfo info, cluster.FindVersion({index, version}));
+  ASSIGN_OR_RETURN(const v1::VersionInfo info, FindBuiltVersion(cluster, index, version));
   const std::string& model_tag = info.summary().model_tag();
   ASSIGN_OR_RETURN(bool is_served, CheckPublicationOrder(cluster, index, version, model_tag));
   if (!is_served) {
     RETURN_IF_ERROR(SendPublish(cluster, request, version, v1::PUBLISH_MODE_LOAD));
-    ASSIGN_OR_RETURN(const BenchReport report, MeasureCanary(cluster, index, info, queries));
+    ASSIGN_OR_RETURN(const BenchReport report,
+                     MeasureLatestCanary(cluster, index, version, queries));
     result.json["canary"] = FormatBenchReport(report).json;
     RETURN_IF_ERROR(CheckReport(report));
     absl::StrAppendFormat(&result.text, "The canary answered %d queries, with a recall of %.3f.\n",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 
 #include "catalog/build_catalog.h"
 #include "control/fleet/fleet_manager.h"
@@ -19,6 +20,8 @@ struct BuildContext {
   TaskDispatcher& dispatcher;
   // Called when a build changes state, since objects may then be garbage.
   std::function<void()> request_garbage_collection;
+  // See CatchUpVersion.
+  std::function<absl::Status(const v1::PublishRequest&, const std::stop_token&)> catch_up_version;
 };
 
 }  // namespace flashvec

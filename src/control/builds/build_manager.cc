@@ -10,9 +10,12 @@
 #include "build/stages/check_schema.h"
 #include "catalog/denylist.h"
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
 #include "catalog/version_schema.h"
+#include "control/builds/build_kind.h"
 #include "control/builds/build_revisions.h"
 #include "control/builds/build_spec.h"
+#include "control/builds/catch_up.h"
 #include "control/builds/omitted_options.h"
 #include "control/builds/repeated_request.h"
 #include "control/builds/sample_merging.h"
@@ -32,6 +35,9 @@ namespace {
 constexpr size_t kMaxRequestBytes = 1 << 20;
 // Each has a thread.
 constexpr size_t kMaxUnfinishedBuilds = 256;
+// Of the builds that the controller starts, since writes or recall wait for them. The default
+// is 10.
+constexpr uint32_t kAutomaticBuildPriority = 30;
 constexpr double kMaxWaitSeconds = 10;
 constexpr std::chrono::seconds kSaveTimeout(10);
 
@@ -60,6 +66,9 @@ pb::BuildLogEntry CreateBuildLogEntry(const pb::BuildRecord& record) {
   }
   entry.set_should_publish(record.should_publish());
   entry.set_object_prefix_id(GenerateRandomId());
+  if (GetBuildKind(record) == BuildKind::kCompaction) {
+    entry.set_original_version(record.original_version());
+  }
   return entry;
 }
 
@@ -71,16 +80,6 @@ absl::StatusOr<v1::BuildInfo> RequireSaved(std::optional<v1::BuildInfo> info) {
 bool HasEnded(const BuildRunner& runner) {
   const std::optional<v1::BuildInfo> info = runner.build().WaitUntilSaved({});
   return info && IsFinal(info->state());
-}
-
-bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& later) {
-  // A recalibration can replace only its base version, so it is exempt from the order.
-  if (earlier.base_version() != 0 || later.base_version() != 0) return false;
-  // So can a rebuild, but its number would make an earlier build of newer vectors obsolete.
-  if (earlier.rebuilt_version() != 0) return false;
-  return earlier.should_publish() && later.should_publish() &&
-         earlier.info().index() == later.info().index() &&
-         earlier.info().model_tag() == later.info().model_tag();
 }
 
 // Lets the first stages refuse what the publication would. They compare the input with the version
@@ -114,6 +113,8 @@ absl::StatusOr<std::shared_ptr<BuildManager>> BuildManager::Start(
   // Two builds that were started together may have been written in the other order.
   std::ranges::stable_sort(builds, {},
                            [](const StoredBuild& build) { return build.record.info().version(); });
+  // A resumed build must find the compaction that it has started.
+  const std::lock_guard lock(manager->start_mutex_);
   for (StoredBuild& build : builds) {
     if (IsFinal(build.record.info().state())) continue;
     RETURN_IF_ERROR(manager->AddRunner(std::move(build), std::nullopt).status());
@@ -131,16 +132,26 @@ BuildManager::BuildManager(const BuildControlOptions& options, EtcdClient& etcd,
       catalog_(etcd, fence),
       dispatcher_(options),
       garbage_collector_(options.garbage_collection_interval, catalog_, store, *fleet_),
-      context_{options, catalog_,    store,
-               *fleet_, dispatcher_, [this] { garbage_collector_.RequestCollection(); }} {}
+      context_{options,
+               catalog_,
+               store,
+               *fleet_,
+               dispatcher_,
+               [this] { garbage_collector_.RequestCollection(); },
+               [this](const v1::PublishRequest& request, const std::stop_token& stop_token) {
+                 return CatchUpVersion(*this, *traffic_, request, PublicationSource::kBuild,
+                                       stop_token);
+               }} {}
 
 void BuildManager::Stop() {
   term_stop_.request_stop();
   dispatcher_.Stop();
-  const std::lock_guard lock(runners_mutex_);
-  for (const RunnerPointer& runner : runners_) runner->RequestStop();
-  for (const RunnerPointer& runner : runners_) runner->JoinThread();
-  runners_.clear();
+  // A runner that waits for a compaction needs the mutex.
+  std::unique_lock lock(runners_mutex_);
+  const std::vector<RunnerPointer> runners = std::exchange(runners_, {});
+  lock.unlock();
+  for (const RunnerPointer& runner : runners) runner->RequestStop();
+  for (const RunnerPointer& runner : runners) runner->JoinThread();
   garbage_collector_.Stop();
 }
 
@@ -177,35 +188,78 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
 
 absl::StatusOr<v1::BuildInfo> BuildManager::StartCompaction(const pb::IndexRecord& index,
                                                             uint64_t version) {
-  v1::StartBuildRequest request;
-  request.set_index(index.name());
-  request.set_model_tag(index.versions().at(version).summary().model_tag());
-  request.set_rebuild(true);
-  ASSIGN_OR_RETURN(auto live_queries, traffic_->FetchQueries(index.name(), request.model_tag()));
+  const std::string& model_tag = index.versions().at(version).summary().model_tag();
+  ASSIGN_OR_RETURN(auto live_queries, traffic_->FetchQueries(index.name(), model_tag));
   std::unique_lock lock(start_mutex_);
   ASSIGN_OR_RETURN(const pb::IndexRecord current_index, fleet_->ReadIndexRecord(index.name()));
   if (std::ranges::count(ListLoadedVersions(current_index), version) == 0) {
     return absl::NotFoundError(absl::StrFormat("version %d is not loaded", version));
   }
   // Another version may be in another embedding space than the live queries.
-  if (FindCurrentVersion(index, request.model_tag()) != version ||
-      FindCurrentVersion(current_index, request.model_tag()) != version) {
+  if (FindCurrentVersion(index, model_tag) != version ||
+      FindCurrentVersion(current_index, model_tag) != version) {
     live_queries.Clear();
   }
-  const std::string& manifest_key = index.versions().at(version).summary().manifest_key();
   for (const pb::BuildRecord& build : ListUnfinishedBuilds(index.name())) {
-    // A rebuild can wait hours for an earlier build, which then makes it obsolete.
-    if (build.info().version() == version || (build.base_manifest().key() == manifest_key &&
-                                              build.info().state() != v1::BUILD_STATE_WAITING)) {
+    if (build.info().version() == version ||
+        MergesWritesOfVersion(build, index.versions().at(version))) {
       return absl::AbortedError(absl::StrFormat("build %d is unfinished", build.info().version()));
     }
   }
-  pb::BuildRecord record;
-  record.set_compacted_version(version);
   ASSIGN_OR_RETURN(const RunnerPointer runner,
-                   CreateBuild(request, current_index, live_queries, record));
+                   CreateCompaction(current_index, version, live_queries, /*is_catch_up=*/false));
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
+}
+
+absl::StatusOr<v1::BuildInfo> BuildManager::StartCatchUpCompaction(const std::string& index_name,
+                                                                   uint64_t version) {
+  std::unique_lock lock(start_mutex_);
+  RunnerPointer runner = FindRunner([&](const pb::BuildRecord& record) {
+    return record.info().index() == index_name && record.compacted_version() == version &&
+           record.is_catch_up();
+  });
+  if (runner == nullptr || HasEnded(*runner)) {
+    ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet_->ReadIndexRecord(index_name));
+    if (!index.versions().contains(version) || index.versions().at(version).was_compacted()) {
+      return absl::UnavailableError(absl::StrFormat("version %d has been replaced", version));
+    }
+    ASSIGN_OR_RETURN(runner, CreateCompaction(index, version, {}, /*is_catch_up=*/true));
+  }
+  lock.unlock();
+  return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
+}
+
+absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateCompaction(
+    const pb::IndexRecord& index, uint64_t version, const pb::LiveQueries& live_queries,
+    bool is_catch_up) {
+  v1::StartBuildRequest request;
+  request.set_index(index.name());
+  request.set_model_tag(index.versions().at(version).summary().model_tag());
+  request.set_rebuild(true);
+  request.set_no_publish(is_catch_up);
+  pb::BuildRecord record;
+  record.set_compacted_version(version);
+  record.set_is_catch_up(is_catch_up);
+  return CreateBuild(std::move(request), index, live_queries, std::move(record));
+}
+
+absl::StatusOr<v1::IndexInfo> BuildManager::Publish(const v1::PublishRequest& request,
+                                                    const std::stop_token& stop_token) {
+  if (request.mode() != v1::PUBLISH_MODE_UNLOAD) {
+    RETURN_IF_ERROR(
+        CatchUpVersion(*this, *traffic_, request, PublicationSource::kCommand, stop_token));
+    return fleet_->Publish(request, stop_token);
+  }
+  ASSIGN_OR_RETURN(v1::IndexInfo info, fleet_->Publish(request, stop_token));
+  for (const v1::VersionInfo& version : info.versions()) {
+    if (version.state() == v1::VERSION_STATE_STORED &&
+        (version.version() == request.version() ||
+         std::ranges::count(version.replaced_versions(), request.version()) != 0)) {
+      CancelCompactions(request.index(), version.version(), /*includes_catch_up=*/true);
+    }
+  }
+  return info;
 }
 
 std::vector<pb::BuildRecord> BuildManager::ListUnfinishedBuilds(const std::string& index) {
@@ -220,11 +274,16 @@ std::vector<pb::BuildRecord> BuildManager::ListUnfinishedBuilds(const std::strin
   return records;
 }
 
-void BuildManager::CancelCompactions(const std::string& index, uint64_t version) {
-  const RunnerPointer runner = FindRunner([&](const pb::BuildRecord& record) {
-    return record.info().index() == index && record.compacted_version() == version;
-  });
-  if (runner != nullptr) runner->RequestCancellation();
+void BuildManager::CancelCompactions(const std::string& index, uint64_t version,
+                                     bool includes_catch_up) {
+  const std::lock_guard lock(runners_mutex_);
+  for (const RunnerPointer& runner : runners_) {
+    const pb::BuildRecord& record = runner->initial_record();
+    if (record.info().index() == index && record.compacted_version() == version &&
+        (includes_catch_up || !record.is_catch_up())) {
+      runner->RequestCancellation();
+    }
+  }
 }
 
 absl::Status BuildManager::TrimWriteLog(const pb::IndexRecord& index) {
@@ -233,7 +292,9 @@ absl::Status BuildManager::TrimWriteLog(const pb::IndexRecord& index) {
     return logs_->TrimLog(index.name(), /*revision=*/0);
   }
   ASSIGN_OR_RETURN(const LogRange log, logs_->GetRange(index.name()));
-  LogUsage usage = {.head_revision = log.head_revision, .unix_seconds = std::time(nullptr)};
+  LogUsage usage = {.head_revision = log.head_revision,
+                    .unix_seconds = std::time(nullptr),
+                    .start_revision = log.start_revision};
   // A later build finds the new trimmed revision in the index record.
   std::unique_lock lock(start_mutex_);
   for (const pb::BuildRecord& build : ListUnfinishedBuilds(index.name())) {
@@ -262,7 +323,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
     const pb::LiveQueries& live_queries, pb::BuildRecord record) {
   record.set_request_id(request.request_id());
   record.set_request_hash(HashRequest(request));
-  if (!record.has_correction()) request.set_model_tag(ResolveModelTag(index, request.model_tag()));
+  if (record.has_correction() || record.compacted_version() != 0) {
+    request.set_priority(kAutomaticBuildPriority);
+  } else {
+    request.set_model_tag(ResolveModelTag(index, request.model_tag()));
+  }
   record.set_release(GetRelease());
   record.set_should_publish(!request.no_publish());
   v1::BuildInfo& info = *record.mutable_info();
@@ -340,8 +405,10 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   ASSIGN_OR_RETURN(
       *record.mutable_denylist(),
       CopyDenylist(context_.store, denylist.ref, denylist.recent_ids, record.object_prefix()));
-  if (record.has_base_manifest() && record.compacted_version() == 0 && record.should_publish()) {
-    CancelCompactions(request.index(), replaced_version);
+  record.set_only_merges_writes(GetBuildKind(record) == BuildKind::kRebuild &&
+                                spec.is_compaction());
+  if (record.only_merges_writes() && record.should_publish()) {
+    CancelCompactions(request.index(), replaced_version, /*includes_catch_up=*/false);
   }
   return AddRunner({std::move(record)}, std::move(request));
 }
@@ -365,8 +432,10 @@ absl::Status BuildManager::SelectBaseVersion(const pb::IndexRecord& index,
   InheritSettings(base, request);
   *record.mutable_base_manifest() = base_ref;
   record.set_input_revision(base.base_revision());
+  record.set_original_version(GetOriginalVersion(index, served_version));
   if (request.recalibrate()) {
     record.set_base_version(base.version());
+    record.set_base_build_version(served.summary().build_version());
     return absl::OkStatus();
   }
   record.set_rebuilt_version(served.summary().build_version());

@@ -41,8 +41,20 @@ class BuildManager {
       const std::optional<pb::DriftCorrection>& correction);
 
   // Starts a rebuild of the loaded `version` that then takes over its role. ABORTED if an
-  // unfinished build produces or replaces `version`, and NOT_FOUND if it is no longer loaded.
+  // unfinished build produces `version` or merges its writes, and NOT_FOUND if it is not loaded.
   absl::StatusOr<v1::BuildInfo> StartCompaction(const pb::IndexRecord& index, uint64_t version);
+
+  // Starts a compaction of the stored `version`, or returns the running one. Its result is stored,
+  // and commands that name `version` then act on it.
+  absl::StatusOr<v1::BuildInfo> StartCatchUpCompaction(const std::string& index_name,
+                                                       uint64_t version);
+
+  // Cancels the compactions of `version` whose publication has not begun.
+  void CancelCompactions(const std::string& index, uint64_t version, bool includes_catch_up);
+
+  // FleetManager::Publish after CatchUpVersion. Unloading a version also ends its compaction.
+  absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
+                                        const std::stop_token& stop_token);
 
   // The records of the unfinished builds of `index` as of their start, with their present states.
   std::vector<pb::BuildRecord> ListUnfinishedBuilds(const std::string& index);
@@ -69,13 +81,14 @@ class BuildManager {
   absl::StatusOr<uint64_t> FindEarlierBuild(const v1::StartBuildRequest& request);
   // GetBuild for a build without a record in etcd; see DescribeLostBuild.
   absl::StatusOr<std::optional<v1::BuildInfo>> FindLostBuild(const v1::GetBuildRequest& request);
-  // `record` has only its `correction` or `compacted_version`, if any.
+  // `record` has only its `correction`, or its `compacted_version` and `is_catch_up`.
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
                                             const pb::IndexRecord& index,
                                             const pb::LiveQueries& live_queries,
                                             pb::BuildRecord record);
-  // They would make the publication of a recalibration or rebuild of `version` fail.
-  void CancelCompactions(const std::string& index, uint64_t version);
+  absl::StatusOr<RunnerPointer> CreateCompaction(const pb::IndexRecord& index, uint64_t version,
+                                                 const pb::LiveQueries& live_queries,
+                                                 bool is_catch_up);
   absl::Status SelectBaseVersion(const pb::IndexRecord& index, v1::StartBuildRequest& request,
                                  pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,

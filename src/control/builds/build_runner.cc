@@ -6,6 +6,7 @@
 #include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
+#include "control/builds/build_kind.h"
 #include "control/builds/build_spec.h"
 #include "control/builds/stage_runner.h"
 #include "control/fleet/build_log.h"
@@ -81,12 +82,22 @@ absl::Status BuildRunner::AdvanceToFinalState() {
     RETURN_IF_ERROR(build_.SaveChanges({.request = &*request_}));
   } else {
     std::optional<pb::ObjectRef> registered_manifest;
+    bool was_published = false;
     RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&]() -> absl::Status {
       ASSIGN_OR_RETURN(request_, context_.catalog.ReadRequest(initial_record_.object_prefix()));
       ASSIGN_OR_RETURN(registered_manifest, context_.fleet.CheckBuildMayResume(
                                                 build_.info().index(), build_.info().version()));
-      return absl::OkStatus();
+      if (registered_manifest) return absl::OkStatus();
+      // The version may have expired, since a compaction has taken its place.
+      ASSIGN_OR_RETURN(const auto index, context_.fleet.ReadIndexRecord(build_.info().index()));
+      const pb::BuildLogEntry* entry = FindBuildLogEntry(index, build_.info().version());
+      was_published = entry != nullptr && entry->state() == pb::BuildLogEntry::STATE_PUBLISHED &&
+                      !request_->no_publish();
+      const absl::Status status =
+          was_published ? context_.fleet.AcknowledgeChanges() : absl::OkStatus();
+      return status.ok() ? status : absl::UnavailableError(status.message());
     }));
+    if (was_published) return SaveState(v1::BUILD_STATE_PUBLISHED);
     // A record from an old etcd snapshot is behind the index, which may be serving the version.
     if (registered_manifest) {
       // The publication may be in progress, so a store error must not fail the build.
@@ -118,7 +129,10 @@ absl::Status BuildRunner::AdvanceToFinalState() {
         {.recalibrated_version = initial_record_.base_version(),
          .rebuilt_version = initial_record_.rebuilt_version(),
          .rebuilt_shard_id = initial_record_.rebuilt_shard_id(),
-         .compacted_version = initial_record_.compacted_version()});
+         .compacted_version = initial_record_.compacted_version(),
+         .original_version = initial_record_.original_version(),
+         .base_build_version = initial_record_.base_build_version(),
+         .is_catch_up = initial_record_.is_catch_up()});
   }));
   return PublishVersion(start_time);
 }
@@ -134,7 +148,8 @@ absl::Status BuildRunner::ProduceVersion() {
   std::vector<pb::TaskResult> results;
   RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&]() -> absl::Status {
     ASSIGN_OR_RETURN(results, context_.catalog.ListResults(spec.object_prefix()));
-    return CheckBaseIsRetained();
+    // A build with results has passed the check, and its record has protected the objects since.
+    return results.empty() ? CheckBaseIsRetained() : absl::OkStatus();
   }));
   ASSIGN_OR_RETURN(const pb::ObjectRef manifest_ref,
                    RunStages(context_, spec, results, build_, stop_token));
@@ -199,8 +214,13 @@ absl::Status BuildRunner::PublishVersion(TimePoint start_time) {
   request.set_allow_space_change(request_->allow_space_change());
   request.set_allow_schema_change(request_->allow_schema_change());
   request.set_allow_missing_upserts(request_->allow_missing_upserts());
+  request.set_allow_stale_export(request_->allow_stale_export());
   const absl::Status status = RetryWhileUnavailable(stop_token, [&] {
-    const absl::Status result = context_.fleet.PublishAutomatically(request, stop_token);
+    absl::Status result;
+    if (GetBuildKind(initial_record_) != BuildKind::kCompaction) {
+      result = context_.catch_up_version(request, stop_token);
+    }
+    if (result.ok()) result = context_.fleet.PublishAutomatically(request, stop_token);
     // An unacknowledged switch is neither PUBLISHED nor STORED.
     return absl::IsUnknown(result) ? absl::UnavailableError(result.message()) : result;
   });

@@ -3,6 +3,7 @@
 #include <absl/strings/str_format.h>
 
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
 #include "control/fleet/build_log.h"
 #include "control/fleet/publication.h"
 #include "util/hash.h"
@@ -95,7 +96,7 @@ std::optional<v1::BuildInfo> DescribeLostBuild(const pb::IndexRecord& index, uin
     build.set_state(v1::BUILD_STATE_PUBLISHED);
   } else if (!entry.should_publish()) {
     build.set_state(v1::BUILD_STATE_STORED);
-  } else if (IsPending(index, version)) {
+  } else if (IsPending(index, FollowCompactions(index, version))) {
     build.set_state(v1::BUILD_STATE_PUBLISHING);
   } else if (record.has_refusal()) {
     SetResult(v1::BUILD_STATE_STORED, FromErrorRecord(record.refusal()), build);

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
+#include "control/builds/build_kind.h"
 #include "control/fleet/publication.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
@@ -93,6 +94,16 @@ absl::Status Compactor::PollWrites() {
 void Compactor::TrackCompactions(const pb::IndexRecord& index, IndexWriteReport& report,
                                  std::map<VersionKey, CompactionCandidate>& candidates) {
   const std::vector<pb::BuildRecord> builds = builds_.ListUnfinishedBuilds(index.name());
+  for (const pb::BuildRecord& build : builds) {
+    // It could not be published, and takes workers from the compaction of the next version.
+    if (GetBuildKind(build) == BuildKind::kCompaction && !build.is_catch_up() &&
+        build.info().state() == v1::BUILD_STATE_RUNNING &&
+        index.last_reserved_version() >= build.info().version() &&
+        !report.versions.contains(build.compacted_version())) {
+      builds_.CancelCompactions(index.name(), build.compacted_version(),
+                                /*includes_catch_up=*/false);
+    }
+  }
   for (auto& [version, writes] : report.versions) {
     const v1::VersionSummary& summary = index.versions().at(version).summary();
     if (IsPending(index, version) || summary.base_revision() >= report.head_revision) continue;

@@ -51,6 +51,10 @@ bool CorrectionBackoff::HasExpired(TimePoint now) const {
   return !earliest_start_time_ || now > *earliest_start_time_ + kBackoffResetTime;
 }
 
+bool CorrectionBackoff::HasRepeatedCorrection(const pb::LiveQueries& affected_queries) const {
+  return interval_ > min_interval_ && WasCorrected(ComputeRegion(affected_queries));
+}
+
 void CorrectionBackoff::RecordCorrection(const pb::LiveQueries& affected_queries, TimePoint now) {
   if (HasExpired(now)) ClearCorrections();
   if (QueryRegion region = ComputeRegion(affected_queries); !WasCorrected(region)) {

@@ -20,6 +20,9 @@ class CorrectionBackoff {
   // True before the first correction, and once no other has been needed for hours.
   bool HasExpired(TimePoint now) const;
 
+  // Whether the last correction was not the first for these queries.
+  bool HasRepeatedCorrection(const pb::LiveQueries& affected_queries) const;
+
   void RecordCorrection(const pb::LiveQueries& affected_queries, TimePoint now);
 
   // An outage has prevented the last recorded correction, so it may be repeated after

@@ -10,7 +10,11 @@
 #include "build/calibration/calibration.h"
 #include "build/stages/extreme_queries.h"
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
+#include "control/builds/build_kind.h"
 #include "control/builds/sample_merging.h"
+#include "index/query/shortfall_regions.h"
+#include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -35,24 +39,13 @@ v1::GetBuildRequest MakeBuildRequest(const std::string& index, uint64_t version)
   return request;
 }
 
-// Returns the requests of the unfinished builds of `index` and `model_tag`.
-absl::StatusOr<std::vector<v1::StartBuildRequest>> ListUnfinishedBuilds(
-    BuildManager& builds, const std::string& index, const std::string& model_tag) {
-  v1::ListBuildsRequest list_request;
-  list_request.set_index(index);
-  ASSIGN_OR_RETURN(const v1::ListBuildsResponse listing, builds.ListBuilds(list_request));
-  std::vector<v1::StartBuildRequest> requests;
-  for (const v1::BuildInfo& build : listing.builds()) {
-    if (IsFinal(build.state()) || build.model_tag() != model_tag) continue;
-    ASSIGN_OR_RETURN(requests.emplace_back(),
-                     builds.GetBuildSettings(MakeBuildRequest(index, build.version())));
-  }
-  return requests;
+MatrixView ViewQueries(const pb::LiveQueries& queries) {
+  return {queries.values().data(), CountLiveQueries(queries), queries.dimension()};
 }
 
 // Each of `queries` must have a weight.
 pb::LiveQueries OmitExtremeQueries(const QueryNormLimits& limits, const pb::LiveQueries& queries) {
-  const MatrixView rows(queries.values().data(), CountLiveQueries(queries), queries.dimension());
+  const MatrixView rows = ViewQueries(queries);
   pb::LiveQueries kept;
   kept.set_dimension(queries.dimension());
   for (int row = 0; row < queries.weights_size(); ++row) {
@@ -77,109 +70,162 @@ DriftCorrector::DriftCorrector(const DriftOptions& options, BuildManager& builds
 
 absl::Status DriftCorrector::AdvanceCorrection(const v1::VersionInfo& version,
                                                const std::optional<RecallViolation>& violation) {
-  if (std::exchange(version_, version.version()) != version.version()) {
-    detection_time_.reset();
-    // Any other build may have new data, or another embedding space.
-    if (std::exchange(build_version_, 0) != version_) backoff_.ClearCorrections();
-  }
-  metric_ = version.summary().metric();
-  TrackViolation(version, violation);
-  if (build_version_ != 0) return FollowStartedBuild(version);
+  TrackVersion(version);
+  TrackViolation(violation);
+  if (build_version_ != 0) RETURN_IF_ERROR(FollowStartedBuild());
   const TimePoint now = Clock::now();
-  if (!detection_time_ || now < *detection_time_ + options_.min_audit_interval ||
-      !backoff_.IsCorrectionDue(affected_queries_, now)) {
+  if (build_version_ != 0 || !detection_time_ ||
+      now < *detection_time_ + options_.min_audit_interval ||
+      (!next_step_ && !backoff_.IsCorrectionDue(violation_.queries, now))) {
     return absl::OkStatus();
   }
-  if (!violation || !violation->concerns_written_rows || !options_.rebuild_if_out_of_reach) {
-    return StartRecalibration();
-  }
-  RecordCorrection();
-  return StartRebuild(version);
+  const Step step =
+      next_step_.value_or(violation_.concerns_written_rows ? Step::kRebuild : Step::kRecalibration);
+  if (MustWaitForBuild(step)) return absl::OkStatus();
+  if (!std::exchange(next_step_, std::nullopt)) RecordCorrection();
+  absl::Status status = StartStep(step);
+  if (IsOutage(status.code())) backoff_.RecordOutage();
+  return status;
 }
 
-void DriftCorrector::TrackViolation(const v1::VersionInfo& version,
-                                    const std::optional<RecallViolation>& violation) {
+void DriftCorrector::TrackVersion(const v1::VersionInfo& version) {
+  const uint64_t original_version = GetOriginalVersion(version);
+  if (GetOriginalVersion(std::exchange(version_, version)) == original_version) return;
+  detection_time_.reset();
+  next_step_.reset();
+  const bool is_own_build = std::exchange(build_version_, 0) == original_version;
+  is_version_corrected_ = is_own_build && started_step_ != Step::kShortfallRegion;
+  // Any other build may have new data, or another embedding space.
+  if (!is_own_build) backoff_.ClearCorrections();
+}
+
+void DriftCorrector::TrackViolation(const std::optional<RecallViolation>& violation) {
   if (!violation) {
     detection_time_.reset();
+    next_step_.reset();
     return;
   }
-  affected_queries_ = violation->queries;
-  missed_request_ = violation->missed_request;
-  misses_mean_below_range_ = violation->misses_mean_below_range;
-  queries_below_range_ = violation->queries_below_range;
+  violation_ = *violation;
   if (detection_time_) return;
-  spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_, index_,
-               version.summary().recall().target(), violation->description);
+  spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_.version(),
+               index_, version_.summary().recall().target(), violation->description);
   detection_time_ = Clock::now();
+  if (std::exchange(is_version_corrected_, false) && !backoff_.HasExpired(*detection_time_) &&
+      backoff_.HasRepeatedCorrection(violation_.queries)) {
+    next_step_ = Step::kShortfallRegion;
+  }
 }
 
 void DriftCorrector::RecordCorrection() {
   const TimePoint now = Clock::now();
   if (backoff_.HasExpired(now)) corrected_queries_.Clear();
-  backoff_.RecordCorrection(affected_queries_, now);
-  ScaleWeights(1, affected_queries_);
-  corrected_queries_ = MergeLiveQueries(std::array{corrected_queries_, affected_queries_},
-                                        kMaxCalibrationQueryCount);
+  backoff_.RecordCorrection(violation_.queries, now);
+  pb::LiveQueries affected_queries = violation_.queries;
+  ScaleWeights(1, affected_queries);
+  corrected_queries_ =
+      MergeLiveQueries(std::array{corrected_queries_, affected_queries}, kMaxCalibrationQueryCount);
 }
 
-absl::Status DriftCorrector::StartRecalibration() {
-  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index_, model_tag_));
-  if (std::ranges::any_of(unfinished, &v1::StartBuildRequest::recalibrate) ||
-      std::ranges::any_of(unfinished, &v1::StartBuildRequest::rebuild)) {
-    return absl::OkStatus();
-  }
-  RecordCorrection();
-  v1::StartBuildRequest request;
-  request.set_recalibrate(true);
-  return StartBuild(std::move(request));
-}
-
-absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) {
-  const auto started_build = builds_.GetBuild(MakeBuildRequest(index_, build_version_));
-  if (started_build.ok() && !IsFinal(started_build->state())) return absl::OkStatus();
-  if (started_build.ok() && started_build->state() == v1::BUILD_STATE_PUBLISHED) {
-    // Either `version` was read before the publication, or an operator has published it again.
+absl::Status DriftCorrector::FollowStartedBuild() {
+  const auto build = builds_.GetBuild(MakeBuildRequest(index_, build_version_));
+  if (build.ok() && !IsFinal(build->state())) return absl::OkStatus();
+  if (build.ok() && build->state() == v1::BUILD_STATE_PUBLISHED) {
+    // Either `version_` was read before the publication, or an operator has published it again.
     ASSIGN_OR_RETURN(const pb::IndexRecord index, builds_.context().fleet.ReadIndexRecord(index_));
-    if (FindCurrentVersion(index, model_tag_) != version_) return absl::OkStatus();
+    if (GetOriginalVersion(index, FindCurrentVersion(index, model_tag_)) !=
+        GetOriginalVersion(version_)) {
+      return absl::OkStatus();
+    }
   }
   build_version_ = 0;
-  RETURN_IF_ERROR(started_build.status());
-  const auto code = static_cast<absl::StatusCode>(started_build->error_code());
-  // A rebuild is too costly to repeat without a backoff.
-  if (IsOutage(code) && !is_rebuild_) backoff_.RecordOutage();
-  // New lists also help if the gate refuses, or if the old ones were trained on most live queries.
-  // A stored version has passed the gate, and only its publication was refused.
-  const bool is_out_of_reach =
-      started_build->state() == v1::BUILD_STATE_FAILED &&
-      (code == absl::StatusCode::kOutOfRange || code == absl::StatusCode::kFailedPrecondition);
-  if (is_rebuild_ || !is_out_of_reach || !options_.rebuild_if_out_of_reach || !detection_time_) {
+  RETURN_IF_ERROR(build.status());
+  const auto code = static_cast<absl::StatusCode>(build->error_code());
+  if (code == absl::StatusCode::kOk || code == absl::StatusCode::kCancelled) {
     return absl::OkStatus();
   }
-  return StartRebuild(version);
+  if (started_step_ == Step::kRebuild) {
+    // It is too costly to repeat without a backoff.
+    next_step_ = Step::kShortfallRegion;
+  } else if (IsOutage(code)) {
+    backoff_.RecordOutage();
+  } else if (started_step_ == Step::kRecalibration && build->state() == v1::BUILD_STATE_FAILED) {
+    // New lists also help if the gate refuses, or if the old ones were trained on most live
+    // queries. A stored version has passed the gate, and only its publication was refused.
+    const bool is_out_of_reach =
+        code == absl::StatusCode::kOutOfRange || code == absl::StatusCode::kFailedPrecondition;
+    next_step_ = is_out_of_reach ? Step::kRebuild : Step::kShortfallRegion;
+  }
+  return absl::OkStatus();
 }
 
-absl::Status DriftCorrector::StartRebuild(const v1::VersionInfo& version) {
-  // A build of newer data would replace the rebuilt version.
-  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index_, model_tag_));
+bool DriftCorrector::MustWaitForBuild(Step step) const {
+  const auto replaces_version = [&](const pb::BuildRecord& build) {
+    if (build.info().model_tag() != model_tag_ || !build.should_publish()) return false;
+    switch (GetBuildKind(build)) {
+      case BuildKind::kInput:
+        // It ends before a rebuild would.
+        return step == Step::kRebuild && !version_.is_publication_held();
+      case BuildKind::kRecalibration:
+      case BuildKind::kRebuild:
+        return true;
+      case BuildKind::kCompaction:
+        return false;
+    }
+    return false;
+  };
+  return std::ranges::any_of(builds_.ListUnfinishedBuilds(index_), replaces_version);
+}
+
+absl::Status DriftCorrector::StartStep(Step step) {
+  ASSIGN_OR_RETURN(const pb::VersionManifest manifest,
+                   ReadManifest(builds_.context().store, GetManifestRef(version_.summary())));
+  std::optional<v1::StartBuildRequest> request;
+  if (step == Step::kRecalibration) request.emplace().set_recalibrate(true);
+  if (step == Step::kRebuild) request = CreateRebuildRequest(manifest);
+  if (!request) return AddShortfallRegion(manifest);
+  ASSIGN_OR_RETURN(const pb::LiveQueries queries, FetchWeightedQueries());
+  // The build completes a small sample with the stored one.
+  if (CountLiveQueries(queries) < (manifest.has_query_sample() ? 1 : kMinCalibrationQueryCount)) {
+    // Nothing was spent, so the backoff need not grow.
+    backoff_.ResetInterval();
+    return AddShortfallRegion(manifest);
+  }
+  pb::DriftCorrection correction;
+  correction.set_may_rebuild(options_.rebuild_if_out_of_reach);
+  *correction.mutable_missed_request() = violation_.missed_request;
+  correction.set_misses_mean_below_range(violation_.misses_mean_below_range);
+  correction.mutable_queries_below_range()->Assign(violation_.queries_below_range.begin(),
+                                                   violation_.queries_below_range.end());
+  return StartBuild(step, *std::move(request), queries, correction);
+}
+
+std::optional<v1::StartBuildRequest> DriftCorrector::CreateRebuildRequest(
+    const pb::VersionManifest& manifest) {
   // Only the build's record, if etcd still has it, holds the options of a version of format 1 or 2.
-  v1::StartBuildRequest request =
-      builds_.GetBuildSettings(MakeBuildRequest(index_, version.summary().build_version()))
+  const v1::StartBuildRequest original =
+      builds_.GetBuildSettings(MakeBuildRequest(index_, version_.summary().build_version()))
           .value_or(v1::StartBuildRequest());
-  if (!unfinished.empty() || request.bits_per_dimension() > 0) return absl::OkStatus();
+  const bool has_fixed_codes =
+      original.bits_per_dimension() > 0 || manifest.build_options().bits_per_dimension() > 0;
+  if (!options_.rebuild_if_out_of_reach || (has_fixed_codes && !violation_.concerns_written_rows)) {
+    return std::nullopt;
+  }
+  v1::StartBuildRequest request;
   request.set_rebuild(true);
-  request.clear_request_id();
-  request.clear_queries_file();
-  request.clear_no_publish();
-  return StartBuild(std::move(request));
+  request.set_copies(original.copies());
+  request.set_list_bytes(original.list_bytes());
+  request.set_bits_per_dimension(original.bits_per_dimension());
+  request.set_partition_vector_count(original.partition_vector_count());
+  request.set_shard_count(original.shard_count());
+  request.set_shard_overlap(original.shard_overlap());
+  if (original.has_home_skipped_share()) {
+    request.set_home_skipped_share(original.home_skipped_share());
+  }
+  request.set_worker_memory_bytes(original.worker_memory_bytes());
+  return request;
 }
 
-absl::Status DriftCorrector::StartBuild(v1::StartBuildRequest request) {
-  absl::Status status = StartBuildOnLiveQueries(std::move(request));
-  if (IsOutage(status.code())) backoff_.RecordOutage();
-  return status;
-}
-
-absl::Status DriftCorrector::StartBuildOnLiveQueries(v1::StartBuildRequest request) {
+absl::StatusOr<pb::LiveQueries> DriftCorrector::FetchWeightedQueries() {
   ASSIGN_OR_RETURN(pb::LiveQueries usual, traffic_.FetchQueries(index_, model_tag_));
   ASSIGN_OR_RETURN(pb::LiveQueries recent,
                    traffic_.FetchQueries(index_, model_tag_, TrafficPeriod::kLastSeconds));
@@ -189,34 +235,43 @@ absl::Status DriftCorrector::StartBuildOnLiveQueries(v1::StartBuildRequest reque
   ScaleWeights(kAffectedQueriesWeight, affected);
   // The audit selects extreme queries, so the merged sample could have too many for the build to
   // omit.
-  const QueryNormLimits limits(
-      metric_, MatrixView(usual.values().data(), CountLiveQueries(usual), usual.dimension()),
-      usual.weights());
-  const pb::LiveQueries queries = MergeLiveQueries(
+  const QueryNormLimits limits(version_.summary().metric(), ViewQueries(usual), usual.weights());
+  return MergeLiveQueries(
       std::array{OmitExtremeQueries(limits, usual), OmitExtremeQueries(limits, recent),
                  OmitExtremeQueries(limits, affected)},
       kMaxCalibrationQueryCount);
-  if (CountLiveQueries(queries) < kMinCalibrationQueryCount) {
-    // Nothing was spent, so the backoff need not grow.
-    backoff_.ResetInterval();
+}
+
+absl::Status DriftCorrector::AddShortfallRegion(const pb::VersionManifest& manifest) {
+  const MatrixView queries = ViewQueries(violation_.queries);
+  if (AreInShortfallRegions(manifest.probe_model(), manifest.metric(), queries)) {
     return absl::OkStatus();
   }
+  v1::StartBuildRequest request;
+  request.set_recalibrate(true);
+  pb::DriftCorrection correction;
+  *correction.mutable_shortfall_region() = CreateShortfallRegion(manifest.metric(), queries);
+  return StartBuild(Step::kShortfallRegion, std::move(request), pb::LiveQueries(), correction);
+}
 
+absl::Status DriftCorrector::StartBuild(Step step, v1::StartBuildRequest request,
+                                        const pb::LiveQueries& queries,
+                                        const pb::DriftCorrection& correction) {
   request.set_index(index_);
   request.set_model_tag(model_tag_);
-  pb::DriftCorrection correction;
-  correction.set_may_rebuild(options_.rebuild_if_out_of_reach);
-  *correction.mutable_missed_request() = missed_request_;
-  correction.set_misses_mean_below_range(misses_mean_below_range_);
-  correction.mutable_queries_below_range()->Assign(queries_below_range_.begin(),
-                                                   queries_below_range_.end());
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
                    builds_.StartBuildWithQueries(request, queries, correction));
   build_version_ = build.version();
-  is_rebuild_ = request.rebuild();
-  spdlog::info("build {} {} version {} of index {} on {} live queries", build_version_,
-               is_rebuild_ ? "rebuilds" : "recalibrates", version_, index_,
-               CountLiveQueries(queries));
+  started_step_ = step;
+  if (step == Step::kShortfallRegion) {
+    spdlog::warn(
+        "build {} makes the affected queries of version {} of index {} check their answers",
+        build_version_, version_.version(), index_);
+  } else {
+    spdlog::info("build {} {} version {} of index {} on {} live queries", build_version_,
+                 step == Step::kRebuild ? "rebuilds" : "recalibrates", version_.version(), index_,
+                 CountLiveQueries(queries));
+  }
   return absl::OkStatus();
 }
 

@@ -1,5 +1,6 @@
-// Recalibrates, or if necessary rebuilds, the served version of one index and model tag when its
-// audits show that it breaks the recall promise; see docs/internals/calibration.md.
+// Corrects the served version of one index and model tag when its audits show that it breaks the
+// recall promise. It recalibrates; if that is out of reach, it rebuilds; and if neither helps, it
+// makes the affected queries check their own answers. See docs/internals/calibration.md.
 #pragma once
 
 #include <cstdint>
@@ -31,16 +32,22 @@ class DriftCorrector {
                                  const std::optional<RecallViolation>& violation);
 
  private:
-  void TrackViolation(const v1::VersionInfo& version,
-                      const std::optional<RecallViolation>& violation);
+  enum class Step { kRecalibration, kRebuild, kShortfallRegion };
+
+  void TrackVersion(const v1::VersionInfo& version);
+  void TrackViolation(const std::optional<RecallViolation>& violation);
   void RecordCorrection();
-  absl::Status StartRecalibration();
-  absl::Status StartRebuild(const v1::VersionInfo& version);
-  // Follows a recalibration that is out of reach by a rebuild.
-  absl::Status FollowStartedBuild(const v1::VersionInfo& version);
-  // Both do nothing if the nodes have too few queries. The first also records an outage.
-  absl::Status StartBuild(v1::StartBuildRequest request);
-  absl::Status StartBuildOnLiveQueries(v1::StartBuildRequest request);
+  // Sets `next_step_` if the build has ended without correcting the version.
+  absl::Status FollowStartedBuild();
+  // Whether a build is unfinished that makes `step` useless.
+  bool MustWaitForBuild(Step step) const;
+  absl::Status StartStep(Step step);
+  // Returns nullopt if the options or the version rule out a rebuild.
+  std::optional<v1::StartBuildRequest> CreateRebuildRequest(const pb::VersionManifest& manifest);
+  absl::StatusOr<pb::LiveQueries> FetchWeightedQueries();
+  absl::Status AddShortfallRegion(const pb::VersionManifest& manifest);
+  absl::Status StartBuild(Step step, v1::StartBuildRequest request, const pb::LiveQueries& queries,
+                          const pb::DriftCorrection& correction);
 
   const DriftOptions& options_;
   BuildManager& builds_;
@@ -48,19 +55,20 @@ class DriftCorrector {
   const std::string index_;
   const std::string model_tag_;
 
-  uint64_t version_ = 0;
-  v1::Metric metric_ = v1::METRIC_L2;
+  v1::VersionInfo version_;
   std::optional<TimePoint> detection_time_;
-  // Of the latest violation.
-  pb::LiveQueries affected_queries_;
-  pb::ExclusionLimit missed_request_;
-  bool misses_mean_below_range_ = false;
-  std::vector<float> queries_below_range_;
+  // The latest one.
+  RecallViolation violation_;
   // Of the corrections since the backoff began, so that one does not undo another.
   pb::LiveQueries corrected_queries_;
   // The build that was started for `version_`, until it has been seen to end; otherwise 0.
   uint64_t build_version_ = 0;
-  bool is_rebuild_ = false;
+  Step started_step_ = Step::kRecalibration;
+  // The rest of the last correction, which need not wait for the backoff.
+  std::optional<Step> next_step_;
+  // A recalibration or rebuild of this corrector produced `version_`, and no violation has
+  // followed.
+  bool is_version_corrected_ = false;
   CorrectionBackoff backoff_;
 };
 

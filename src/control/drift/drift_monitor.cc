@@ -4,8 +4,10 @@
 #include <set>
 #include <utility>
 
+#include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/version_lineage.h"
 #include "util/periodic_thread.h"
 #include "util/status_macros.h"
 
@@ -34,10 +36,16 @@ absl::Status DriftMonitor::CheckServedVersions(const std::stop_token& stop_token
   absl::Status status = UpdateStreams(cluster);
 
   pb::ReportAuditsRequest request;
+  std::vector<std::string> warnings;
   for (const auto& [key, state] : states_) {
     const v1::RecallAudit& report = state.auditor->report();
     if (report.query_count() > 0 || !report.error().empty()) *request.add_audits() = report;
+    if (const std::optional<RecallViolation>& violation = state.auditor->violation()) {
+      warnings.push_back(absl::StrFormat("version %d of index %s misses its recall target: %s",
+                                         report.version(), report.index(), violation->description));
+    }
   }
+  builds_.context().fleet.ReportRecallWarnings(std::move(warnings));
   const std::set<StreamKey> pending_streams = traffic_.ReportAudits(cluster, request);
   // An audit of a large index takes minutes.
   TimePoint next_poll_time = Clock::now() + kPollInterval;
@@ -62,7 +70,7 @@ absl::Status DriftMonitor::AdvanceCorrections() {
     for (const v1::VersionInfo& version : index.versions()) {
       const auto entry = states_.find({index.name(), version.summary().model_tag()});
       if (entry == states_.end() || version.state() != v1::VERSION_STATE_SERVING) continue;
-      if (entry->second.auditor->report().version() != version.version()) continue;
+      if (entry->second.original_version != GetOriginalVersion(version)) continue;
       status.Update(entry->second.AdvanceCorrection(version));
     }
   }
@@ -87,17 +95,17 @@ absl::Status DriftMonitor::UpdateStreams(const v1::ClusterStatus& cluster) {
 
 absl::Status DriftMonitor::UpdateStream(const v1::IndexInfo& index, const v1::VersionInfo& version,
                                         StreamState& state) {
-  if (state.auditor == nullptr || state.auditor->report().version() != version.version()) {
+  const uint64_t original_version = GetOriginalVersion(version);
+  if (std::exchange(state.original_version, original_version) != original_version) {
     state.auditor =
         std::make_unique<VersionAuditor>(options_, builds_.context(), traffic_, index, version);
   }
+  state.auditor->FollowCompaction(version);
   state.auditor->TrackDenylistSize(index.denied_id_count());
   return state.AdvanceCorrection(version);
 }
 
 absl::Status DriftMonitor::StreamState::AdvanceCorrection(const v1::VersionInfo& version) {
-  // After a rollback, the operator decides what is published next.
-  if (version.is_publication_held()) return absl::OkStatus();
   return corrector.AdvanceCorrection(version, auditor->violation());
 }
 

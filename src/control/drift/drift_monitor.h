@@ -29,13 +29,15 @@ class DriftMonitor {
 
     DriftCorrector corrector;
     std::unique_ptr<VersionAuditor> auditor;
+    // That of the versions of `auditor`.
+    uint64_t original_version = 0;
   };
 
   void MonitorUntilStopped(const std::stop_token& stop_token);
   absl::Status CheckServedVersions(const std::stop_token& stop_token);
-  // Makes `states_` match the served versions of `cluster`, and advances their corrections.
-  // Like UpdateStreams, but replaces no auditor, so an audit may be running.
+  // Like UpdateStreams, but changes no auditor, so an audit may be running.
   absl::Status AdvanceCorrections();
+  // Makes `states_` match the served versions of `cluster`, and advances their corrections.
   absl::Status UpdateStreams(const v1::ClusterStatus& cluster);
   absl::Status UpdateStream(const v1::IndexInfo& index, const v1::VersionInfo& version,
                             StreamState& state);

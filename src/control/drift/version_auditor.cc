@@ -90,6 +90,20 @@ VersionAuditor::VersionAuditor(const DriftOptions& options, const BuildContext& 
   report_.set_version(version.version());
 }
 
+void VersionAuditor::FollowCompaction(const v1::VersionInfo& version) {
+  if (version.version() == report_.version()) return;
+  summary_ = version.summary();
+  report_.set_version(version.version());
+  // Those written rows are now in the lists, and the gate has measured them there.
+  for (AuditedAnswer& answer : window_) {
+    answer.written_neighbor_count = answer.written_hit_count = 0;
+  }
+  report_.clear_written_row_recall();
+  if (violation_ && violation_->concerns_written_rows) {
+    violation_ = FindRecallViolation(window_, summary_);
+  }
+}
+
 void VersionAuditor::TrackDenylistSize(uint64_t denied_id_count) {
   const auto [min_count, max_count] = std::minmax(denied_id_count, window_denied_id_count_);
   if (max_count - min_count < kLargeDenylistChange) return;
@@ -187,16 +201,24 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
   ASSIGN_OR_RETURN(
       const std::vector<AnswerScore> scores,
       ScoreAnswers(manifest, denylist_copy, scored_sample, context_.store, prefix, run_stage));
+  std::vector<AuditedAnswer> complete_answers;
   for (int i = 0; i < scored_sample.answers_size(); ++i) {
+    const pb::SampledAnswer& answer = scored_sample.answers(i);
+    const AnswerScore& score = scores[i];
     // Results that were denied later count as hits, so a denial never lowers an earlier score.
-    const double scored_k = scored_sample.answers(i).k();
-    batch[i].recall = scores[i].recall + (1 - scores[i].recall) * (1 - scored_k / batch[i].k);
-    batch[i].written_neighbor_count = scores[i].written_neighbor_count;
-    batch[i].written_hit_count = scores[i].written_hit_count;
-    client_recalls_.push_back(scores[i].merged_recall.value_or(batch[i].recall));
+    const double assumed_hit_share = 1 - static_cast<double>(answer.k()) / batch[i].k;
+    const std::optional<double> recall =
+        answer.merged().has_needed_depth() ? score.merged_recall
+                                           : score.recall + (1 - score.recall) * assumed_hit_share;
+    if (!recall) continue;
+    AuditedAnswer& audited = complete_answers.emplace_back(std::move(batch[i]));
+    audited.recall = *recall;
+    audited.written_neighbor_count = score.written_neighbor_count;
+    audited.written_hit_count = score.written_hit_count;
+    client_recalls_.push_back(score.merged_recall.value_or(*recall));
     if (client_recalls_.size() > kMaxWindowSize) client_recalls_.pop_front();
   }
-  return batch;
+  return complete_answers;
 }
 
 absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,

@@ -1,5 +1,5 @@
-// Audits the answers of one served version, a batch at a time and within a share of the workers'
-// time; see docs/internals/calibration.md.
+// Audits the answers of one served version and its compactions, a batch at a time and within a
+// share of the workers' time; see docs/internals/calibration.md.
 #pragma once
 
 #include <chrono>
@@ -30,6 +30,9 @@ class VersionAuditor {
   VersionAuditor(const DriftOptions& options, const BuildContext& context, LiveTraffic& traffic,
                  const v1::IndexInfo& index, const v1::VersionInfo& version);
 
+  // Continues with `version`, which must be the audited version or one of its compactions.
+  void FollowCompaction(const v1::VersionInfo& version);
+
   // If the denylist has grown or shrunk much, the next audit may start early, and the answers from
   // then on are also judged without the earlier ones.
   void TrackDenylistSize(uint64_t denied_id_count);
@@ -55,13 +58,13 @@ class VersionAuditor {
   const DriftOptions& options_;
   const BuildContext& context_;
   LiveTraffic& traffic_;
-  const v1::VersionSummary summary_;
+  v1::VersionSummary summary_;
 
   // The latest audited answers, oldest batch first.
   std::vector<AuditedAnswer> window_;
   // The recalls that clients got, for the report. An answer with several vectors or a cap has its
-  // own here, and that of one vector in `window_`, since a correction changes the lists of single
-  // vectors.
+  // own here, and that of one vector in `window_` if that was searched completely, since a
+  // correction changes the lists of single vectors.
   std::deque<double> client_recalls_;
   uint64_t window_denied_id_count_;
   // The number of answers that were audited since the last large change of the denylist.

@@ -19,8 +19,13 @@ constexpr std::chrono::milliseconds kCancellationPollInterval(100);
 class AdminService final : public v1::AdminService::Service {
  public:
   AdminService(const LeaderScoped<FleetManager>& fleet, const LeaderScoped<LogLeader>& logs,
-               std::function<std::vector<std::string>()> get_warnings, const Security& security)
-      : fleet_(fleet), logs_(logs), get_warnings_(std::move(get_warnings)), security_(security) {}
+               PublishFunction publish, std::function<std::vector<std::string>()> get_warnings,
+               const Security& security)
+      : fleet_(fleet),
+        logs_(logs),
+        publish_(std::move(publish)),
+        get_warnings_(std::move(get_warnings)),
+        security_(security) {}
 
   grpc::Status GetClusterStatus(grpc::ServerContext* context, const v1::GetClusterStatusRequest*,
                                 v1::ClusterStatus* response) override {
@@ -46,12 +51,12 @@ class AdminService final : public v1::AdminService::Service {
 
   grpc::Status Publish(grpc::ServerContext* context, const v1::PublishRequest* request,
                        v1::IndexInfo* response) override {
-    return HandleCommand(*context, publish_calls_, *request, *response, [&](FleetManager& fleet) {
+    return HandleCommand(*context, publish_calls_, *request, *response, [&](FleetManager&) {
       std::stop_source stop_source;
       const PeriodicThread cancellation_poller(kCancellationPollInterval, [&] {
         if (context->IsCancelled()) stop_source.request_stop();
       });
-      return fleet.Publish(*request, stop_source.get_token());
+      return publish_(*request, stop_source.get_token());
     });
   }
 
@@ -176,6 +181,7 @@ class AdminService final : public v1::AdminService::Service {
 
   const LeaderScoped<FleetManager>& fleet_;
   const LeaderScoped<LogLeader>& logs_;
+  const PublishFunction publish_;
   const std::function<std::vector<std::string>()> get_warnings_;
   const Security& security_;
   CommandTracker publish_calls_{64};
@@ -189,8 +195,10 @@ class AdminService final : public v1::AdminService::Service {
 
 std::unique_ptr<grpc::Service> CreateAdminService(
     const LeaderScoped<FleetManager>& fleet, const LeaderScoped<LogLeader>& logs,
-    std::function<std::vector<std::string>()> get_warnings, const Security& security) {
-  return std::make_unique<AdminService>(fleet, logs, std::move(get_warnings), security);
+    PublishFunction publish, std::function<std::vector<std::string>()> get_warnings,
+    const Security& security) {
+  return std::make_unique<AdminService>(fleet, logs, std::move(publish), std::move(get_warnings),
+                                        security);
 }
 
 }  // namespace flashvec

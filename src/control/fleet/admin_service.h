@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -14,10 +15,15 @@
 
 namespace flashvec {
 
+// FleetManager::Publish, with the steps that need builds.
+using PublishFunction =
+    std::function<absl::StatusOr<v1::IndexInfo>(const v1::PublishRequest&, const std::stop_token&)>;
+
 // Returns the implementation of v1::AdminService. Reading needs Role::kQuery, and every change
 // Role::kAdmin. The arguments must outlive the result.
 std::unique_ptr<grpc::Service> CreateAdminService(
     const LeaderScoped<FleetManager>& fleet, const LeaderScoped<LogLeader>& logs,
-    std::function<std::vector<std::string>()> get_warnings, const Security& security);
+    PublishFunction publish, std::function<std::vector<std::string>()> get_warnings,
+    const Security& security);
 
 }  // namespace flashvec

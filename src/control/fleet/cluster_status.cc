@@ -9,6 +9,7 @@
 
 #include "catalog/denylist_record.h"
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
 #include "control/fleet/publication.h"
 #include "util/status.h"
 
@@ -188,6 +189,9 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
     version_info.set_refusal(
         (record.has_refusal() ? record.refusal() : record.load_refusal()).message());
     version_info.set_compacted_version(record.compacted_version());
+    for (const uint64_t replaced_version : ListReplacedVersions(index, version)) {
+      version_info.add_replaced_versions(replaced_version);
+    }
     *version_info.mutable_summary() = record.summary();
     version_info.mutable_summary()->set_input_version(GetInputVersion(record));
     if (version_info.state() == v1::VERSION_STATE_STORED) continue;

@@ -11,6 +11,7 @@
 #include <absl/strings/str_format.h>
 
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
 
 namespace flashvec {
 namespace {
@@ -160,10 +161,12 @@ absl::Status CheckWithinQuota(const pb::IndexRecord& index, uint64_t version,
                               uint32_t replica_count) {
   const uint64_t bytes = replica_count * index.versions().at(version).summary().list_bytes();
   if (index.drive_quota_bytes() == 0 || bytes <= index.drive_quota_bytes()) return absl::OkStatus();
+  const bool is_compaction = IsUnfinishedCompaction(index.versions().at(version));
   return absl::ResourceExhaustedError(absl::StrFormat(
       "%d replicas need %.1f MiB, but the drive quota of the index is %.1f MiB; raise it with "
-      "`flashvec set-quota`, and publish the version again",
-      replica_count, bytes / 0x1p20, index.drive_quota_bytes() / 0x1p20));
+      "`flashvec set-quota`, and %s",
+      replica_count, bytes / 0x1p20, index.drive_quota_bytes() / 0x1p20,
+      is_compaction ? "the controller repeats the compaction" : "publish the version again"));
 }
 
 }  // namespace flashvec

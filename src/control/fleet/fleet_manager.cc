@@ -10,6 +10,7 @@
 #include "catalog/build_catalog.h"
 #include "catalog/denylist_record.h"
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
 #include "control/fleet/background_calls.h"
 #include "control/fleet/build_log.h"
 #include "control/fleet/catalog_leader.h"
@@ -30,6 +31,11 @@ namespace {
 
 // `drop` succeeds without the object store.
 constexpr std::chrono::seconds kCleanupTimeout(5);
+
+v1::PublishRequest ResolveVersion(const pb::IndexRecord& index, v1::PublishRequest request) {
+  request.set_version(FollowCompactions(index, request.version()));
+  return request;
+}
 
 class EtcdFleetManager final : public FleetManager {
  public:
@@ -159,8 +165,12 @@ class EtcdFleetManager final : public FleetManager {
     version.set_rebuilt_version(origin.rebuilt_version);
     version.set_rebuilt_shard_id(origin.rebuilt_shard_id);
     version.set_compacted_version(origin.compacted_version);
-    const auto add_version = [&](pb::IndexRecord& record) {
-      return AddVersion(record, manifest.version(), version);
+    version.set_original_version(origin.original_version);
+    version.mutable_summary()->set_build_version(origin.base_build_version);
+    const auto add_version = [&](pb::IndexRecord& record) -> absl::Status {
+      RETURN_IF_ERROR(AddVersion(record, manifest.version(), version));
+      if (origin.is_catch_up) ReplaceStoredVersion(record, manifest.version());
+      return absl::OkStatus();
     };
     RETURN_IF_ERROR(editor_.EditIndex(manifest.index(), add_version).status());
     ASSIGN_OR_RETURN(const IndexEntry entry, leader_.StoreIndex(manifest.index()));
@@ -177,14 +187,15 @@ class EtcdFleetManager final : public FleetManager {
     PublicationChecks checks = {request.allow_shrink(), request.allow_space_change(),
                                 VersionComparison()};
     if (version != index->versions().end() && !version->second.was_publication_requested() &&
-        version->second.rebuilt_version() == 0) {
-      ASSIGN_OR_RETURN(checks.comparison, CompareWithReplacedVersion(store_, *index, request));
+        !IsDerivedVersion(version->second)) {
+      ASSIGN_OR_RETURN(checks.comparison,
+                       CompareWithReplacedVersion(store_, *index, ResolveVersion(*index, request)));
     }
     const auto edit = [&](pb::IndexRecord& record) {
       return RequestAutomaticPublication(record, request.version(), checks);
     };
     ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(request.index(), edit));
-    return FinishPublication(*entry, request, stop_token).status();
+    return FinishPublication(*entry, ResolveVersion(*entry, request), stop_token).status();
   }
 
   absl::StatusOr<std::vector<std::string>> ListPrefixesBeforeRestore() override {
@@ -239,8 +250,13 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   void ReportWrites(WriteReport report) override {
-    const std::lock_guard lock(write_report_mutex_);
+    const std::lock_guard lock(report_mutex_);
     write_report_ = std::move(report);
+  }
+
+  void ReportRecallWarnings(std::vector<std::string> warnings) override {
+    const std::lock_guard lock(report_mutex_);
+    recall_warnings_ = std::move(warnings);
   }
 
   absl::StatusOr<v1::ClusterStatus> GetClusterStatus() override {
@@ -252,8 +268,9 @@ class EtcdFleetManager final : public FleetManager {
     if (const absl::Status error = leader_.GetRestoreError(); !error.ok()) {
       cluster.add_store_errors(error.message());
     }
-    const std::lock_guard lock(write_report_mutex_);
+    const std::lock_guard lock(report_mutex_);
     write_report_.AddToCluster(cluster);
+    for (const std::string& warning : recall_warnings_) cluster.add_warnings(warning);
     return cluster;
   }
 
@@ -261,7 +278,7 @@ class EtcdFleetManager final : public FleetManager {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
     v1::IndexInfo info = DescribeIndex(*record, catalog);
-    const std::lock_guard lock(write_report_mutex_);
+    const std::lock_guard lock(report_mutex_);
     write_report_.AddToIndex(info);
     return info;
   }
@@ -295,7 +312,7 @@ class EtcdFleetManager final : public FleetManager {
     ASSIGN_OR_RETURN(const IndexEntry entry,
                      CommitRequest(request.index(), key, request_publication));
     if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return AcknowledgeIndex(*entry);
-    return FinishPublication(*entry, request, stop_token);
+    return FinishPublication(*entry, ResolveVersion(*entry, request), stop_token);
   }
 
   absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) override {
@@ -494,8 +511,9 @@ class EtcdFleetManager final : public FleetManager {
   LostMembers lost_members_;
   // Keeps two quotas from reserving the same space.
   std::mutex quota_mutex_;
-  std::mutex write_report_mutex_;
+  std::mutex report_mutex_;
   WriteReport write_report_;
+  std::vector<std::string> recall_warnings_;
   BackgroundCalls store_calls_;
 };
 

@@ -35,6 +35,10 @@ struct VersionOrigin {
   uint64_t rebuilt_version = 0;
   uint64_t rebuilt_shard_id = 0;
   uint64_t compacted_version = 0;
+  uint64_t original_version = 0;
+  // These two are those of pb::BuildRecord.
+  uint64_t base_build_version = 0;
+  bool is_catch_up = false;
 };
 
 // The consecutive revisions of a denylist from `first_revision` to `last_revision`.
@@ -143,6 +147,9 @@ class FleetManager {
 
   // Replaces what GetClusterStatus and GetIndex show about writes.
   virtual void ReportWrites(WriteReport report) = 0;
+
+  // Replaces the warnings of GetClusterStatus about versions that miss their recall target.
+  virtual void ReportRecallWarnings(std::vector<std::string> warnings) = 0;
 
   // The methods of AdminService; see proto/flashvec/v1/admin_service.proto.
   virtual absl::StatusOr<v1::ClusterStatus> GetClusterStatus() = 0;

@@ -11,6 +11,7 @@
 
 #include "catalog/records.h"
 #include "catalog/replication/membership.h"
+#include "catalog/version_lineage.h"
 #include "control/fleet/build_log.h"
 #include "control/fleet/request_log.h"
 #include "control/fleet/write_retention.h"
@@ -40,29 +41,38 @@ pb::TagRecord& GetMutableTag(pb::IndexRecord& index, uint64_t version) {
   return (*index.mutable_tags())[GetSummary(index, version).model_tag()];
 }
 
-// 0 if the tag has no current version.
-uint64_t GetServedBuildVersion(const pb::IndexRecord& index, const pb::TagRecord& tag) {
-  return tag.current_version() == 0 ? 0 : GetSummary(index, tag.current_version()).build_version();
+// 0 for the version 0.
+uint64_t FindInputVersion(const pb::IndexRecord& index, uint64_t version) {
+  return version == 0 ? 0 : GetInputVersion(index.versions().at(version));
 }
 
-// Whether the served lists are those from which the rebuild `version` started, or their compaction.
-bool ServesRebuiltLists(const pb::IndexRecord& index, uint64_t version) {
-  const pb::TagRecord& tag = GetTag(index, version);
-  const uint64_t rebuilt_version = index.versions().at(version).rebuilt_version();
-  if (tag.current_version() == 0 || rebuilt_version == 0) return false;
-  const pb::VersionRecord& served = index.versions().at(tag.current_version());
-  return served.summary().build_version() == rebuilt_version ||
-         (served.compacted_version() != 0 && served.rebuilt_version() == rebuilt_version);
+// Whether the tag of `correction` serves the version that it started from, or a compaction of that.
+bool ServesCorrectedVersion(const pb::IndexRecord& index, uint64_t correction) {
+  const uint64_t served_version = GetTag(index, correction).current_version();
+  return served_version != 0 && GetOriginalVersion(index, served_version) ==
+                                    index.versions().at(correction).original_version();
+}
+
+// Whether `version` differs from the served version of its tag at most by a recalibration and by
+// compactions.
+bool RecalibratesServedVersion(const pb::IndexRecord& index, uint64_t version) {
+  const uint64_t served_version = GetTag(index, version).current_version();
+  if (GetSummary(index, served_version).build_version() ==
+      GetSummary(index, version).build_version()) {
+    return true;
+  }
+  const auto original = index.versions().find(GetOriginalVersion(index, version));
+  return original != index.versions().end() && original->second.recalibrated_version() != 0 &&
+         ServesCorrectedVersion(index, original->first);
 }
 
 // Whether the current version of its tag becomes the rollback version when `version` replaces it.
 // A rollback must lead to other data if any is loaded, since bad data may have caused the drift.
 bool DisplacesRollbackVersion(const pb::IndexRecord& index, uint64_t version) {
   const pb::TagRecord& tag = GetTag(index, version);
-  const uint64_t served_build = GetServedBuildVersion(index, tag);
-  if (served_build == 0 || served_build == GetSummary(index, version).build_version()) return false;
-  const bool has_same_rows = GetInputVersion(index.versions().at(version)) ==
-                             GetInputVersion(index.versions().at(tag.current_version()));
+  if (tag.current_version() == 0 || RecalibratesServedVersion(index, version)) return false;
+  const bool has_same_rows =
+      FindInputVersion(index, version) == FindInputVersion(index, tag.current_version());
   const bool can_roll_back = tag.previous_version() != 0 && !tag.is_rolled_back();
   return !can_roll_back || !has_same_rows || tag.previous_version() == version;
 }
@@ -72,10 +82,16 @@ void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status&
       reason, absl::StrFormat("version %d of \"%s\" was not published", version, index.name())));
 }
 
+// The build of `version` then no longer publishes it, or any of its compactions.
+void EndAutomaticPublication(pb::IndexRecord& index, uint64_t version) {
+  index.mutable_versions()->at(version).set_was_publication_requested(true);
+}
+
+// `version` is that of a build, whose result is that of its latest compaction.
 void RefuseAutomaticPublication(pb::IndexRecord& index, uint64_t version,
                                 const absl::Status& reason) {
-  index.mutable_versions()->at(version).set_was_publication_requested(true);
-  RecordRefusal(index, version, reason);
+  EndAutomaticPublication(index, version);
+  RecordRefusal(index, FollowCompactions(index, version), reason);
 }
 
 void ClearPendingVersion(pb::TagRecord& tag) {
@@ -92,10 +108,8 @@ bool DisplacesCanary(const pb::IndexRecord& index, uint64_t version) {
   if (tag.canary_version() == 0 || tag.canary_version() == version || tag.is_pending_compaction()) {
     return false;
   }
-  const uint64_t served_build = GetServedBuildVersion(index, tag);
-  if (tag.is_pending_canary() || served_build == 0) return true;
-  return served_build != GetSummary(index, version).build_version() &&
-         !ServesRebuiltLists(index, version);
+  return tag.is_pending_canary() ||
+         FindInputVersion(index, version) != FindInputVersion(index, tag.current_version());
 }
 
 // Leaves displaced_canary_version to the next pending version, or to ReloadDisplacedCanary.
@@ -130,16 +144,21 @@ void SetDefaultTag(pb::IndexRecord& index, std::string_view model_tag) {
   index.set_default_model_tag(model_tag);
 }
 
-void StartPublication(pb::IndexRecord& index, uint64_t version) {
+// A compaction that has not replaced its version takes over the role of that if `is_compaction`.
+void StartPublication(pb::IndexRecord& index, uint64_t version, bool is_compaction) {
   pb::TagRecord& tag = GetMutableTag(index, version);
   if (tag.pending_version() != version) {
     CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
   }
   if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   tag.clear_is_pending_canary();
-  tag.clear_is_pending_compaction();
+  tag.set_is_pending_compaction(is_compaction);
+  EndAutomaticPublication(index, version);
+  const uint64_t original_version = GetOriginalVersion(index, version);
+  if (!is_compaction && index.versions().contains(original_version)) {
+    EndAutomaticPublication(index, original_version);
+  }
   pb::VersionRecord& record = index.mutable_versions()->at(version);
-  record.set_was_publication_requested(true);
   record.clear_refusal();
   record.clear_load_refusal();
   if (tag.current_version() != version) tag.set_pending_version(version);
@@ -195,6 +214,10 @@ absl::Status UnloadVersion(pb::IndexRecord& index, uint64_t version) {
   if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   const bool is_pending = tag.pending_version() == version;
   if (is_pending) CancelPendingVersion(index, tag, "it was unloaded");
+  if (tag.is_pending_compaction() &&
+      index.versions().at(tag.pending_version()).compacted_version() == version) {
+    CancelPendingVersion(index, tag, "the version that it compacts was unloaded");
+  }
   ReloadDisplacedCanary(tag);
   if (tag.canary_version() == version) {
     tag.clear_canary_version();
@@ -207,10 +230,14 @@ absl::Status UnloadVersion(pb::IndexRecord& index, uint64_t version) {
     index.set_epoch(index.epoch() + 1);
   }
   // The build may not have requested its publication yet, as while a canary is loading.
-  const pb::VersionRecord& record = index.versions().at(version);
-  const pb::BuildLogEntry* build = FindBuildLogEntry(index, version);
-  if (build != nullptr && build->should_publish() && !record.was_publication_requested()) {
-    RefuseAutomaticPublication(index, version, absl::FailedPreconditionError("it was unloaded"));
+  const uint64_t built_version = IsUnfinishedCompaction(index.versions().at(version))
+                                     ? version
+                                     : GetOriginalVersion(index, version);
+  const pb::BuildLogEntry* build = FindBuildLogEntry(index, built_version);
+  if (build != nullptr && build->should_publish() && index.versions().contains(built_version) &&
+      !index.versions().at(built_version).was_publication_requested()) {
+    RefuseAutomaticPublication(index, built_version,
+                               absl::FailedPreconditionError("it was unloaded"));
   }
   EraseTagIfUnused(index, version);
   return absl::OkStatus();
@@ -228,7 +255,9 @@ absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version,
   uint64_t vector_count = GetSummary(index, version).vector_count();
   uint64_t served_count = GetSummary(index, current_version).vector_count();
   if (comparison && comparison->counted_version != 0) {
-    if (comparison->counted_version != current_version) return CreateStaleComparisonError();
+    if (FollowCompactions(index, comparison->counted_version) != current_version) {
+      return CreateStaleComparisonError();
+    }
     vector_count = comparison->row_count;
     served_count = comparison->counted_row_count;
   }
@@ -249,22 +278,19 @@ void RecordSameSpace(pb::IndexRecord& index, uint64_t version,
       GetSummary(index, comparison->replaced_version).build_version());
 }
 
-// A version with the lists that `correction` recalibrates or rebuilds, or null.
+// The version that `correction` started from or, if that has expired, one with the same rows. Null
+// if there is none.
 const pb::VersionRecord* FindCorrectedVersion(const pb::IndexRecord& index,
                                               const pb::VersionRecord& correction) {
-  uint64_t base_version = correction.recalibrated_version();
+  uint64_t base_version = 0;
   for (const auto& [version, record] : index.versions()) {
-    if (record.summary().build_version() != correction.rebuilt_version()) continue;
-    base_version = std::max(base_version, version);
+    if (version == correction.recalibrated_version() ||
+        record.summary().build_version() == correction.rebuilt_version() ||
+        GetOriginalVersion(index, version) == correction.original_version()) {
+      base_version = std::max(base_version, version);
+    }
   }
-  return index.versions().contains(base_version) ? &index.versions().at(base_version) : nullptr;
-}
-
-uint64_t GetOriginalVersion(const pb::IndexRecord& index, uint64_t version) {
-  const auto entry = index.versions().find(version);
-  const bool is_compaction =
-      entry != index.versions().end() && entry->second.compacted_version() != 0;
-  return is_compaction ? entry->second.original_version() : version;
+  return base_version != 0 ? &index.versions().at(base_version) : nullptr;
 }
 
 bool UndoesUnpublish(const pb::IndexRecord& index, uint64_t version) {
@@ -283,7 +309,9 @@ absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
   if (!checks.comparison) return absl::OkStatus();
   const std::string& model_tag = GetSummary(index, version).model_tag();
   const uint64_t replaced_version = FindReplacedVersion(index, model_tag);
-  if (checks.comparison->replaced_version != replaced_version) return CreateStaleComparisonError();
+  if (FollowCompactions(index, checks.comparison->replaced_version) != replaced_version) {
+    return CreateStaleComparisonError();
+  }
   if (replaced_version == 0 && IsDefaultTag(index, model_tag) && ServesAnyTag(index) &&
       !checks.allow_space_change) {
     return absl::FailedPreconditionError(
@@ -299,14 +327,19 @@ absl::Status CreateReplacedListsError(uint64_t base_version) {
       "it uses the lists of version %d, which another version replaces", base_version));
 }
 
-// Whether the served lists and shards are those from which the rebuild `version` started.
+// Whether the served lists and shards are those from which the rebuild `version` started, apart
+// from compactions.
 bool ServesRebuiltShards(const pb::IndexRecord& index, uint64_t version) {
-  const pb::TagRecord& tag = GetTag(index, version);
+  if (ServesCorrectedVersion(index, version)) return true;
+  const uint64_t served_version = GetTag(index, version).current_version();
+  if (served_version == 0) return false;
+  // A recalibration has come between the two.
   const pb::VersionRecord& rebuild = index.versions().at(version);
-  if (!ServesRebuiltLists(index, version)) return false;
-  const pb::VersionRecord& served = index.versions().at(tag.current_version());
+  const pb::VersionRecord& served = index.versions().at(served_version);
   if (served.summary().build_version() != rebuild.rebuilt_version()) {
-    return served.rebuilt_shard_id() == rebuild.rebuilt_shard_id();
+    return served.compacted_version() != 0 &&
+           served.rebuilt_version() == rebuild.rebuilt_version() &&
+           served.rebuilt_shard_id() == rebuild.rebuilt_shard_id();
   }
   const auto& shards = served.shards();
   return rebuild.rebuilt_shard_id() == 0 ||
@@ -327,19 +360,51 @@ absl::Status CheckCompaction(const pb::IndexRecord& index, uint64_t version) {
   return absl::UnavailableError(absl::StrFormat("version %d is loading", tag.pending_version()));
 }
 
+// Whether a command that names `version` would otherwise change the role of its rows, although it
+// only repeats the refused step of a compaction.
+bool IsRepeatedCompaction(const pb::IndexRecord& index, uint64_t version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  if (!IsUnfinishedCompaction(record)) return false;
+  if (IsPending(index, version)) return GetTag(index, version).is_pending_compaction();
+  if (record.was_publication_requested() && !record.has_refusal()) return false;
+  // It may be the last intact copy of those rows.
+  const auto base = index.versions().find(FollowCompactions(index, record.original_version()));
+  return base != index.versions().end() && !base->second.is_damaged();
+}
+
+absl::Status RepeatCompaction(pb::IndexRecord& index, uint64_t version) {
+  absl::Status status =
+      IsPending(index, version) ? absl::OkStatus() : CheckCompaction(index, version);
+  if (status.ok()) StartPublication(index, version, /*is_compaction=*/true);
+  if (!absl::IsFailedPrecondition(status)) return status;
+  const pb::VersionRecord& record = index.versions().at(version);
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "version %d of index \"%s\" is an obsolete compaction of version %d; to serve or load the "
+      "rows of build %d, name version %d",
+      version, index.name(), record.compacted_version(), GetInputVersion(record),
+      FollowCompactions(index, record.original_version())));
+}
+
 void ReplaceCompactedVersion(pb::IndexRecord& index, uint64_t version) {
-  pb::TagRecord& tag = GetMutableTag(index, version);
   const uint64_t base = index.versions().at(version).compacted_version();
-  if (tag.current_version() == base) tag.set_current_version(version);
-  if (tag.previous_version() == base) tag.set_previous_version(version);
-  if (tag.canary_version() == base) tag.set_canary_version(version);
+  for (auto& [model_tag, tag] : *index.mutable_tags()) {
+    if (tag.current_version() == base) tag.set_current_version(version);
+    if (tag.previous_version() == base) tag.set_previous_version(version);
+    if (tag.canary_version() == base) tag.set_canary_version(version);
+    if (tag.displaced_canary_version() == base) tag.set_displaced_canary_version(version);
+  }
+  for (auto& [model_tag, tag] : *index.mutable_unpublished_tags()) {
+    if (tag.last_served_version() == base) tag.set_last_served_version(version);
+  }
   index.mutable_versions()->at(version).set_has_replaced_compacted_version(true);
   if (index.versions().contains(base)) index.mutable_versions()->at(base).set_was_compacted(true);
   AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_PUBLISHED);
 }
 
 absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
-  if (IsPublicationHeld(index, GetSummary(index, version).model_tag())) {
+  // A correction changes no row, and the version that a rollback serves must keep its recall too.
+  if (IsPublicationHeld(index, GetSummary(index, version).model_tag()) &&
+      !IsDerivedVersion(index.versions().at(version))) {
     return absl::FailedPreconditionError(
         "a rollback holds automatic publication until `flashvec release`; `flashvec publish` "
         "overrides it");
@@ -359,7 +424,7 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
           ? absl::OkStatus()
           : absl::UnavailableError(absl::StrFormat("canary %d is loading", tag.pending_version()));
   if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
-    if (tag.current_version() == base && !is_being_replaced) return correction_status;
+    if (ServesCorrectedVersion(index, version) && !is_being_replaced) return correction_status;
     return CreateReplacedListsError(base);
   }
   if (const uint64_t base = index.versions().at(version).rebuilt_version(); base != 0) {
@@ -369,7 +434,7 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
   }
   uint64_t newest_build = tag.newest_build_version();
   if (is_being_replaced) {
-    newest_build = std::max(newest_build, GetSummary(index, tag.pending_version()).build_version());
+    newest_build = std::max(newest_build, FindInputVersion(index, tag.pending_version()));
   }
   if (newest_build <= version) return absl::OkStatus();
   return absl::FailedPreconditionError(
@@ -474,17 +539,28 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
         "version %d was not reserved since index \"%s\" was created", version, index.name()));
   }
   RETURN_IF_ERROR(CheckRecordCapacity(index, record.shards_size()));
+  if (record.original_version() == 0) {
+    // The record of a build that release 0.5.0 started lacks it.
+    record.set_original_version(GetOriginalVersion(
+        index, record.compacted_version() != 0
+                   ? record.compacted_version()
+                   : std::max(record.recalibrated_version(), record.rebuilt_version())));
+  }
+  const pb::VersionRecord* base = FindCorrectedVersion(index, record);
   uint64_t build_version = version;
-  if (record.recalibrated_version() != 0) {
-    if (!index.versions().contains(record.recalibrated_version())) {
-      return CreateReplacedListsError(record.recalibrated_version());
-    }
-    build_version = GetSummary(index, record.recalibrated_version()).build_version();
+  if (const uint64_t base_version = record.recalibrated_version(); base_version != 0) {
+    build_version = index.versions().contains(base_version)
+                        ? GetSummary(index, base_version).build_version()
+                        : record.summary().build_version();
+    if (base == nullptr || build_version == 0) return CreateReplacedListsError(base_version);
+  }
+  if (base == nullptr && record.compacted_version() != 0) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "it compacts version %d, which has been deleted", record.compacted_version()));
   }
   record.mutable_summary()->set_build_version(build_version);
-  record.set_original_version(GetOriginalVersion(index, record.compacted_version()));
   record.set_registration_change_count(index.change_count());
-  if (const pb::VersionRecord* base = FindCorrectedVersion(index, record)) {
+  if (base != nullptr) {
     record.set_registration_change_count(base->registration_change_count());
     record.set_same_space_build_version(base->same_space_build_version());
     // The alert on stale versions needs the age of the vectors.
@@ -496,18 +572,12 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   return absl::OkStatus();
 }
 
-uint64_t FollowCompactions(const pb::IndexRecord& index, uint64_t version) {
-  if (version == 0 ||
-      (index.versions().contains(version) && !index.versions().at(version).was_compacted())) {
-    return version;
+void ReplaceStoredVersion(pb::IndexRecord& index, uint64_t compaction) {
+  const auto base = index.versions().find(index.versions().at(compaction).compacted_version());
+  if (base != index.versions().end() && !base->second.was_compacted() &&
+      std::ranges::count(ListLoadedVersions(index), base->first) == 0) {
+    ReplaceCompactedVersion(index, compaction);
   }
-  const uint64_t original_version = GetOriginalVersion(index, version);
-  for (const auto& [other_version, record] : index.versions()) {
-    if (record.original_version() == original_version && record.has_replaced_compacted_version()) {
-      version = std::max(version, other_version);
-    }
-  }
-  return version;
 }
 
 uint64_t FindReplacedVersion(const pb::IndexRecord& index, std::string_view model_tag) {
@@ -547,18 +617,19 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
   if (index.versions().at(version).was_publication_requested()) return absl::OkStatus();
   const pb::VersionRecord& record = index.versions().at(version);
   const bool is_compaction = record.compacted_version() != 0;
-  absl::Status status = CheckWritesAreRetained(index, version, record.summary().base_revision());
+  const uint64_t loaded_version = FollowCompactions(index, version);
+  absl::Status status = CheckWritesAreRetained(index, loaded_version,
+                                               GetSummary(index, loaded_version).base_revision());
   status.Update(is_compaction ? CheckCompaction(index, version)
                               : CheckAutomaticPublication(index, version));
-  // A rebuild differs from its base only by writes, which callers already see.
-  if (status.ok() && record.rebuilt_version() == 0) {
-    status = CheckReplacement(index, version, checks);
+  // Any other differs from the version that it replaces only by writes, which callers already see.
+  if (status.ok() && !IsDerivedVersion(record)) {
+    status = CheckReplacement(index, loaded_version, checks);
   }
   if (absl::IsUnavailable(status)) return status;
   if (status.ok()) {
-    StartPublication(index, version);
-    GetMutableTag(index, version).set_is_pending_compaction(is_compaction);
-    RecordSameSpace(index, version, checks.comparison);
+    StartPublication(index, loaded_version, is_compaction);
+    RecordSameSpace(index, loaded_version, checks.comparison);
   } else {
     RefuseAutomaticPublication(index, version, status);
   }
@@ -567,7 +638,7 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
 
 absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
                                 const std::optional<VersionComparison>& comparison) {
-  const uint64_t version = request.version();
+  const uint64_t version = FollowCompactions(index, request.version());
   RETURN_IF_ERROR(CheckVersionExists(index, version));
   if (!v1::PublishMode_IsValid(request.mode())) {
     return absl::InvalidArgumentError(absl::StrCat("mode ", request.mode(), " is unknown"));
@@ -578,12 +649,14 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   if (std::ranges::count(ListLoadedVersions(index), version) == 0) {
     RETURN_IF_ERROR(CheckRecordCapacity(index, index.versions().at(version).shards_size()));
   }
-  if (request.mode() == v1::PUBLISH_MODE_LOAD) {
+  if (IsRepeatedCompaction(index, version)) {
+    RETURN_IF_ERROR(RepeatCompaction(index, version));
+  } else if (request.mode() == v1::PUBLISH_MODE_LOAD) {
     RETURN_IF_ERROR(LoadCanary(index, version));
   } else {
     RETURN_IF_ERROR(CheckReplacement(
         index, version, {request.allow_shrink(), request.allow_space_change(), comparison}));
-    StartPublication(index, version);
+    StartPublication(index, version, /*is_compaction=*/false);
   }
   RecordSameSpace(index, version, comparison);
   if (!IsPending(index, version)) return absl::OkStatus();
@@ -628,7 +701,6 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   // Nodes of format 4 refuse requests without a tag while this is present.
   if (IsDefaultTag(index, model_tag)) index.clear_last_default_version();
   index.mutable_unpublished_tags()->erase(model_tag);
-  const uint64_t build_version = GetSummary(index, version).build_version();
   index.mutable_versions()->at(version).clear_is_damaged();
   if (tag.current_version() != 0 && index.versions().at(tag.current_version()).is_damaged()) {
     if (tag.previous_version() == version) tag.clear_previous_version();
@@ -638,7 +710,9 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   }
   tag.set_current_version(version);
   AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_PUBLISHED);
-  tag.set_newest_build_version(std::max(tag.newest_build_version(), build_version));
+  AdvanceBuildState(index, GetOriginalVersion(index, version), pb::BuildLogEntry::STATE_PUBLISHED);
+  tag.set_newest_build_version(
+      std::max(tag.newest_build_version(), FindInputVersion(index, version)));
 }
 
 void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
@@ -790,7 +864,8 @@ absl::Status ChangeDefaultTag(pb::IndexRecord& index, std::string_view model_tag
   const uint64_t version = FindCurrentVersion(index, model_tag);
   if (version == 0) return CreateUnknownTagError(index, model_tag);
   if (IsDefaultTag(index, model_tag)) return absl::OkStatus();
-  if (version != compared_version || comparison.replaced_version != FindLastDefaultVersion(index)) {
+  if (FollowCompactions(index, compared_version) != version ||
+      FollowCompactions(index, comparison.replaced_version) != FindLastDefaultVersion(index)) {
     return CreateStaleComparisonError();
   }
   RETURN_IF_ERROR(comparison.refusal);

@@ -32,11 +32,13 @@ absl::Status CheckRecordCapacity(const pb::IndexRecord& index, uint32_t shard_co
 uint64_t GetInputVersion(const pb::VersionRecord& record);
 
 // Does nothing if `version` is already recorded. Fails if the index was dropped after the number
-// was reserved, if record.recalibrated_version() does not exist, or if CheckRecordCapacity does.
+// was reserved, if the rows that `record` recalibrates or compacts are in no version, or if
+// CheckRecordCapacity does. A recalibration needs its build_version if its base may have expired.
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);
 
-// The latest compaction that has replaced `version`, directly or through others; else `version`.
-uint64_t FollowCompactions(const pb::IndexRecord& index, uint64_t version);
+// Lets commands that name the version which `compaction` compacts act on `compaction`. Does nothing
+// if that version is loaded, or has been replaced.
+void ReplaceStoredVersion(pb::IndexRecord& index, uint64_t compaction);
 
 // The version whose callers the next version of `model_tag` takes over, or 0: the current one or,
 // for an unpublished default tag, the one that it served last.
@@ -75,6 +77,8 @@ struct PublicationChecks {
   std::optional<VersionComparison> comparison;
 };
 
+// These two act on the result of FollowCompactions.
+//
 // Makes `version` pending or records why not, unless its publication was requested before.
 absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
                                          const PublicationChecks& checks = {});

@@ -8,6 +8,8 @@
 #include <gtest/gtest.h>
 
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
+#include "control/fleet/build_log.h"
 #include "control/fleet/cluster_status.h"
 #include "control/fleet/publication.h"
 #include "util/testing/status_assertions.h"
@@ -31,6 +33,10 @@ struct VersionSpec {
   uint64_t rebuilt_version = 0;
   uint32_t min_replica_count = 0;
   uint64_t compacted_version = 0;
+  // As a build records them at its start.
+  uint64_t original_version = 0;
+  uint64_t base_build_version = 0;
+  bool has_build_log_entry = false;
 };
 
 class ReconcilerTest : public ::testing::Test {
@@ -66,6 +72,15 @@ class ReconcilerTest : public ::testing::Test {
     record.set_recalibrated_version(spec.recalibrated_version);
     record.set_rebuilt_version(spec.rebuilt_version);
     record.set_compacted_version(spec.compacted_version);
+    record.set_original_version(spec.original_version);
+    record.mutable_summary()->set_build_version(spec.base_build_version);
+    if (spec.has_build_log_entry) {
+      pb::BuildLogEntry entry;
+      entry.set_version(version);
+      entry.set_should_publish(true);
+      if (spec.compacted_version != 0) entry.set_original_version(spec.original_version);
+      AppendBuildLogEntry(index_, entry);
+    }
     for (uint64_t shard = 0; shard < 4; ++shard) {
       pb::ShardRecord& shard_record = *record.add_shards();
       shard_record.set_id(100 * (spec.recalibrated_version ? spec.recalibrated_version : version) +
@@ -81,6 +96,25 @@ class ReconcilerTest : public ::testing::Test {
   uint64_t RegisterCompaction(uint64_t version) {
     return RegisterVersion(
         {.vector_count = 50, .rebuilt_version = version, .compacted_version = version});
+  }
+
+  void CompactServedVersion(int count) {
+    for (int compaction = 0; compaction < count; ++compaction) {
+      const uint64_t version = GetCurrentVersion();
+      ASSERT_OK(PublishAutomatically(
+          RegisterVersion({.rebuilt_version = version,
+                           .compacted_version = version,
+                           .original_version = GetOriginalVersion(index_, version),
+                           .has_build_log_entry = true})));
+    }
+  }
+
+  uint64_t CompactStoredVersion(uint64_t version) {
+    const uint64_t compaction =
+        RegisterVersion({.rebuilt_version = version, .compacted_version = version});
+    ReplaceStoredVersion(index_, compaction);
+    RunRound();
+    return compaction;
   }
 
   // One pass of the controller, after which every node that is not stalled loads its assignment.
@@ -551,6 +585,108 @@ TEST_F(ReconcilerTest, ARebuildReplacesACompactionOfItsLists) {
   EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(rebuild, 1));
 }
 
+TEST_F(ReconcilerTest, ACorrectionReplacesTheCompactionsOfItsExpiredBase) {
+  PublishVersions(1);
+  CompactServedVersion(9);
+  ASSERT_FALSE(index_.versions().contains(2));
+  const uint64_t recalibration =
+      RegisterVersion({.recalibrated_version = 2, .original_version = 1, .base_build_version = 2});
+  ASSERT_OK(PublishAutomatically(recalibration));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(recalibration));
+
+  CompactServedVersion(8);
+  const uint64_t rebuild =
+      RegisterVersion({.rebuilt_version = 2, .original_version = recalibration});
+  ASSERT_OK(PublishAutomatically(rebuild));
+  EXPECT_EQ(GetInputVersion(index_.versions().at(rebuild)), 1);
+}
+
+TEST_F(ReconcilerTest, ABuildIsPublishedAsItsLatestStoredCompaction) {
+  PublishVersions(1);
+  const uint64_t build = RegisterVersion({.has_build_log_entry = true});
+  const uint64_t later_build = RegisterVersion();
+  uint64_t compaction = build;
+  for (int count = 0; count < 5; ++count) compaction = CompactStoredVersion(compaction);
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  ASSERT_OK(PublishAutomatically(build));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(compaction, 1));
+  EXPECT_EQ(FindBuildLogEntry(index_, build)->state(), pb::BuildLogEntry::STATE_PUBLISHED);
+  // The number of the compaction does not make it obsolete.
+  EXPECT_OK(PublishAutomatically(later_build));
+}
+
+TEST_F(ReconcilerTest, StoredBuildsDoNotExpireACorrectionThatIsBeingCompacted) {
+  PublishVersions(5);
+  const uint64_t rebuild = RegisterVersion({.rebuilt_version = 5, .has_build_log_entry = true});
+  uint64_t compaction = rebuild;
+  for (int count = 0; count < 5; ++count) compaction = CompactStoredVersion(compaction);
+  ASSERT_OK(RequestAutomaticPublication(index_, rebuild));
+  RunRounds();
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(compaction, 4));
+}
+
+TEST_F(ReconcilerTest, UnloadStopsABuildThatIsBeingCompacted) {
+  PublishVersions(1);
+  const uint64_t build = RegisterVersion({.has_build_log_entry = true});
+  const uint64_t compaction = CompactStoredVersion(build);
+  ASSERT_OK(ApplyUnload(build));
+  ASSERT_OK(RequestAutomaticPublication(index_, build));
+  EXPECT_THAT(GetPublicationResult(index_, compaction), IsError(kFailedPrecondition, "unloaded"));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(1));
+}
+
+TEST_F(ReconcilerTest, UnloadOfACanaryActsOnItsLoadingOrLoadedCompaction) {
+  PublishVersions(1);
+  for (const bool has_loaded : {false, true}) {
+    const uint64_t canary = RegisterVersion();
+    ASSERT_OK(PublishInMode(canary, v1::PUBLISH_MODE_LOAD));
+    ASSERT_OK(RequestAutomaticPublication(index_, RegisterCompaction(canary)));
+    if (has_loaded) RunRounds();
+    ASSERT_OK(ApplyUnload(canary));
+    EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(1));
+  }
+}
+
+TEST_F(ReconcilerTest, ACommandMayNameAnExpiredCompaction) {
+  PublishVersions(1);
+  CompactServedVersion(8);
+  const uint64_t compaction = GetCurrentVersion();
+  EXPECT_THAT(ListReplacedVersions(index_, compaction), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+  PublishVersions(1);
+  ASSERT_FALSE(index_.versions().contains(2));
+  v1::PublishRequest request;
+  request.set_version(2);
+  ASSERT_OK(RequestPublication(index_, request));
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), compaction);
+}
+
+TEST_F(ReconcilerTest, PublishingARefusedCompactionOfTheStandbyDoesNotServeIt) {
+  PublishVersions(2);
+  index_.set_drive_quota_bytes(1);
+  const uint64_t first = RegisterCompaction(1);
+  const uint64_t second = RegisterCompaction(1);
+  for (const uint64_t compaction : {first, second}) {
+    index_.mutable_versions()->at(compaction).mutable_summary()->set_list_bytes(kShardBytes);
+    EXPECT_THAT(PublishAutomatically(compaction),
+                IsError(absl::StatusCode::kResourceExhausted, "the controller repeats"));
+  }
+  index_.clear_drive_quota_bytes();
+  ASSERT_OK(PublishManually(second));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(2, second));
+  EXPECT_THAT(PublishManually(first), IsError(kFailedPrecondition, "obsolete compaction"));
+}
+
+TEST_F(ReconcilerTest, AHoldDoesNotStopTheCorrectionOfTheServedVersion) {
+  PublishVersions(2);
+  const uint64_t withdrawn_correction = RegisterVersion({.recalibrated_version = 2});
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
+  EXPECT_THAT(PublishAutomatically(withdrawn_correction), IsError(kFailedPrecondition, "lists"));
+  EXPECT_OK(PublishAutomatically(RegisterVersion({.recalibrated_version = 1})));
+  EXPECT_OK(PublishAutomatically(RegisterVersion({.rebuilt_version = 1})));
+  EXPECT_THAT(PublishAutomatically(RegisterVersion()), IsError(kFailedPrecondition, "holds"));
+}
+
 TEST_F(ReconcilerTest, CompactionsExpireNoBuild) {
   PublishVersions(4);
   for (int count = 0; count < 20; ++count) {
@@ -712,8 +848,8 @@ TEST_F(ReconcilerTest, CorrectionsOfDriftDoNotDisplaceStoredBuilds) {
   EXPECT_THAT(ListVersions(), ElementsAre(1, 2, 4, 5, 14));
 
   ASSERT_OK(RollBackVersion(index_, "", catalog_));
-  EXPECT_THAT(PublishAutomatically(RegisterVersion({.recalibrated_version = 2})),
-              IsError(kFailedPrecondition, "holds"));
+  EXPECT_THAT(PublishAutomatically(RegisterVersion({.recalibrated_version = 14})),
+              IsError(kFailedPrecondition, "uses the lists of version 14"));
   EXPECT_THAT(ListVersions(), ElementsAre(1, 2, 4, 5, 14, 15));
 }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/records.h"
+#include "catalog/version_lineage.h"
 #include "control/fleet/build_log.h"
 
 namespace flashvec {
@@ -18,25 +19,46 @@ namespace {
 // builds have started.
 constexpr uint64_t kDeletedTagRetentionBuildCount = 1000;
 
+// For each model tag, the last build from input files and the last correction, or 0 once its runner
+// has requested the publication. Until then, it may be compacting the version.
+std::vector<uint64_t> ListVersionsBeforePublication(const pb::IndexRecord& index) {
+  std::map<std::pair<std::string, bool>, uint64_t> last_versions;
+  for (const pb::BuildLogEntry& build : index.build_log()) {
+    const auto entry = index.versions().find(build.version());
+    if (!build.should_publish() || entry == index.versions().end()) continue;
+    const pb::VersionRecord& record = entry->second;
+    if (record.compacted_version() != 0) continue;
+    last_versions[{record.summary().model_tag(), IsDerivedVersion(record)}] =
+        record.was_publication_requested() ? 0 : build.version();
+  }
+  const auto versions = std::views::values(last_versions);
+  return {versions.begin(), versions.end()};
+}
+
 std::set<uint64_t> ListProtectedVersions(const pb::IndexRecord& index) {
   std::set<uint64_t> versions;
   for (const uint64_t version : ListLoadedVersions(index)) versions.insert(version);
-  for (const auto& [name, tag] : index.tags()) versions.insert(tag.displaced_canary_version());
+  for (const auto& [name, tag] : index.tags()) {
+    versions.insert(tag.displaced_canary_version());
+    // Its runner may have to repeat the request.
+    if (!tag.is_pending_compaction()) {
+      versions.insert(GetOriginalVersion(index, tag.pending_version()));
+    }
+  }
   for (const auto& [name, tag] : index.unpublished_tags()) {
     versions.insert(tag.last_served_version());
   }
+  for (const uint64_t version : ListVersionsBeforePublication(index)) {
+    versions.insert({version, FollowCompactions(index, version)});
+  }
   return versions;
-}
-
-bool IsCorrection(const pb::VersionRecord& record) {
-  return record.recalibrated_version() != 0 || record.rebuilt_version() != 0;
 }
 
 // Whether `version` is a recalibration or rebuild whose publication is still to start or was
 // refused.
 bool IsUnservedCorrection(const pb::IndexRecord& index, uint64_t version) {
   const pb::VersionRecord& record = index.versions().at(version);
-  if (!IsCorrection(record)) return false;
+  if (!IsDerivedVersion(record)) return false;
   const pb::BuildLogEntry* build = FindBuildLogEntry(index, version);
   if (build != nullptr) return build->state() != pb::BuildLogEntry::STATE_PUBLISHED;
   return !record.was_publication_requested() || record.has_refusal();
@@ -53,7 +75,7 @@ bool IsLatestUnpublishedBuild(const pb::IndexRecord& index, uint64_t version) {
     const auto entry = index.versions().find(build.version());
     if (!build.should_publish() || entry == index.versions().end()) continue;
     const pb::VersionRecord& record = entry->second;
-    if (record.summary().model_tag() != model_tag || IsCorrection(record)) continue;
+    if (record.summary().model_tag() != model_tag || IsDerivedVersion(record)) continue;
     return build.version() == version && build.state() == pb::BuildLogEntry::STATE_REGISTERED;
   }
   return false;
@@ -95,7 +117,7 @@ void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count) {
   for (const auto& [version, record] : index.versions()) {
     if (protected_versions.contains(version)) {
       retained_inputs.insert(record.registration_change_count());
-    } else if (record.was_publication_requested() || !IsLatestUnpublishedBuild(index, version)) {
+    } else {
       version_groups[{record.summary().model_tag(), IsUnservedCorrection(index, version)}]
           .push_back(version);
     }

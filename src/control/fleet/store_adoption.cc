@@ -14,6 +14,7 @@
 #include "catalog/denylist_record.h"
 #include "catalog/records.h"
 #include "catalog/replication/catalog_store.h"
+#include "catalog/version_lineage.h"
 #include "control/fleet/publication.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -28,11 +29,6 @@ bool IsLoadedOnAnyNode(const pb::VersionRecord& version, const Catalog& catalog)
     return catalog.IsNodeRunning(node.first) &&
            HasLoadedItem(*node.second, version.summary().manifest_checksum());
   });
-}
-
-uint64_t GetOriginalVersion(const pb::IndexRecord& index, uint64_t version) {
-  const pb::VersionRecord& record = index.versions().at(version);
-  return record.compacted_version() != 0 ? record.original_version() : version;
 }
 
 // The newest of `candidates` that is the served version of `model_tag` in `source`, or differs from

@@ -70,6 +70,8 @@ void AdvanceTrimmedRevision(const FleetOptions& options, const LogUsage& usage,
         (!record.was_compacted() && unloaded_time <= options.stored_version_write_retention);
     if (needs_writes) revision = std::min(revision, record.summary().base_revision());
   }
+  // The log of an index that was created again starts above 0, and has lost no write by that.
+  if (index.trimmed_revision() == 0 && revision <= usage.start_revision) return;
   index.set_trimmed_revision(std::max(index.trimmed_revision(), revision));
 }
 

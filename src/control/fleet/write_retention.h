@@ -20,6 +20,8 @@ struct LogUsage {
   // The lowest input revision of an unfinished build.
   uint64_t min_build_revision = UINT64_MAX;
   int64_t unix_seconds = 0;
+  // See LogRange.
+  uint64_t start_revision = 0;
 };
 
 // Raises `expired_revision` and `trimmed_revision` as far as `options`, the versions and `usage`

@@ -37,6 +37,15 @@ TEST_F(WriteRetentionTest, KeepsTheRetentionPeriodWithFewSamples) {
   }
 }
 
+TEST_F(WriteRetentionTest, TheRevisionsOfADroppedIndexDoNotCountAsTrimmed) {
+  usage_.start_revision = 5;
+  AddVersion(1, 5);
+  (*index_.mutable_tags())[""].set_current_version(1);
+  EXPECT_EQ(TrimUntil(500), 0);
+  AddVersion(1, 6);
+  EXPECT_EQ(TrimUntil(501), 6);
+}
+
 TEST_F(WriteRetentionTest, KeepsWhatBuildsAndVersionsNeed) {
   usage_.min_build_revision = 10;
   AddVersion(1, 5).set_was_compacted(true);

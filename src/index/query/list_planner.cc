@@ -7,6 +7,7 @@
 #include "index/attributes/code_filter.h"
 #include "index/query/miss_estimate.h"
 #include "index/query/query_anchors.h"
+#include "index/query/shortfall_regions.h"
 
 namespace flashvec {
 namespace {
@@ -158,7 +159,8 @@ void ListPlanner::AddScores() {
 
 SampleCoverage ListPlanner::FindSampleCoverage() const {
   const ProbeModel& model = *routing_->probe_model;
-  if (log_pooling_factor_ > model.proto().pooled_queries().max_log_factor()) {
+  if (log_pooling_factor_ > model.proto().pooled_queries().max_log_factor() ||
+      IsInShortfallRegion(model.proto(), routing_->router->metric(), query_->vector)) {
     return SampleCoverage::kNone;
   }
   const double min_ratio = model.proto().sample_bounds().min_center_distance_ratio();

@@ -271,6 +271,15 @@ const QueryPlan& RequestPlan::FindResultPlan(size_t result_index) const {
   return *plans_[i];
 }
 
+std::optional<size_t> RequestPlan::FindNeededDepth(const QueryPlan& plan) const {
+  // Written rows are searched only up to GetRadius.
+  const bool lacks_written_rows =
+      request_.query.writes.written_count > 0 && request_.k_per_vector == 0;
+  if (!MergesResults() || (!plan.is_provisional() && !lacks_written_rows)) return std::nullopt;
+  const auto entry = std::ranges::find(plans_, &plan, &std::unique_ptr<QueryPlan>::get);
+  return vector_results_[entry - plans_.begin()].depth;
+}
+
 std::span<const uint64_t> RequestPlan::GetIds() const {
   return MergesResults() ? answer_.ids : plans_[0]->answer().ids;
 }

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <span>
 #include <vector>
@@ -61,6 +62,9 @@ class RequestPlan {
   const ResultAttributes& attributes() const { return attributes_; }
   // For a uniformly random `result_index`, each plan is as likely as its share of the answer.
   const QueryPlan& FindResultPlan(size_t result_index) const;
+  // For one of the plans. Returns nullopt if its answer is that of a plain request for its k, and
+  // otherwise the number of its results that this request needed.
+  std::optional<size_t> FindNeededDepth(const QueryPlan& plan) const;
   // Whether the answer is incomplete, because it needs more than kMaxCappedDepth rows of a vector.
   bool exceeds_depth_limit() const { return exceeds_depth_limit_; }
   // See QueryPlan.

@@ -1,8 +1,11 @@
 #include "serve/coordinator/audited_answer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <vector>
+
+#include <absl/container/flat_hash_set.h>
 
 #include "index/bounding_ids.h"
 #include "rpc/query_vectors.h"
@@ -10,11 +13,28 @@
 namespace flashvec {
 namespace {
 
+// Those that precede the last result. Rows that writes have hidden do not count.
+size_t CountDeniedIds(const Denylist& denylist, const QueryPlan& plan) {
+  const MergedResult& answer = plan.answer();
+  const float max_distance =
+      answer.ids.size() < plan.k() ? HUGE_VALF : answer.distances.back() - plan.GetDistanceOffset();
+  absl::flat_hash_set<uint64_t> ids;
+  for (const ShardTask& scan : plan.scans()) {
+    for (size_t i = 0; i < scan.result.ids.size(); ++i) {
+      const uint64_t id = scan.result.ids[i];
+      if (scan.result.distances[i] <= max_distance && denylist.Contains(id)) ids.insert(id);
+    }
+  }
+  return ids.size();
+}
+
 // A correction adds bits only for queries without a filter and with a k in the range.
 bool IsNearDeniedIds(const Query& query, const QueryPlan& plan) {
-  return query.pinned.index->denylist->size() > plan.k() &&
+  const Denylist& denylist = *query.pinned.index->denylist;
+  return denylist.size() > plan.k() &&
          plan.answer().excluded_count > query.request.exclude_ids_size() + plan.k() &&
-         query.filter == nullptr && plan.k() >= query.pinned.data().manifest().promise().min_k();
+         query.filter == nullptr && plan.k() >= query.pinned.data().manifest().promise().min_k() &&
+         CountDeniedIds(denylist, plan) > plan.k();
 }
 
 pb::MergedAnswer CreateMergedAnswer(const Query& query, const RequestPlan& plan) {
@@ -66,7 +86,10 @@ void RecordAuditedAnswer(const Query& query, const RequestPlan& plan,
     response.mutable_ids()->Assign(ids.begin(), ids.end());
     response.mutable_cost()->set_lists_scanned(vector_plan.scanned_list_count());
     std::optional<pb::MergedAnswer> merged;
-    if (plan.MergesResults()) merged = CreateMergedAnswer(query, plan);
+    if (plan.MergesResults()) {
+      merged = CreateMergedAnswer(query, plan);
+      if (const auto depth = plan.FindNeededDepth(vector_plan)) merged->set_needed_depth(*depth);
+    }
     consume_answer(request, response, is_near_denied_ids, merged ? &*merged : nullptr);
   };
   recorder.RecordAnswer(manifest, provide_answer);

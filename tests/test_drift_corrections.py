@@ -1,0 +1,117 @@
+"""Every shortfall that an audit detects is corrected, and a healthy index raises no alarm."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from harness import generate_dataset, wait_until, write_matrix
+from harness.recall import TARGET, assert_promise_holds, measure_recalls
+from harness.written_index import WrittenIndex
+from test_audit import read_audit_metric
+from test_drift import FREQUENT_AUDITS, build_and_delete_input, find_missed_topic, generate_mix
+
+K = 10
+
+
+@pytest.mark.parametrize("has_query_sample", [True, False])
+def test_topic_with_few_distinct_queries_is_corrected(start_cluster, tmp_path, has_query_sample):
+    settings = FREQUENT_AUDITS | {"worker.threads": 3}
+    cluster = start_cluster(nodes=1, workers=1, settings=settings)
+    random = np.random.default_rng(1)
+    base, sample = np.split(generate_mix(random, 0, 32_000), [30_000])
+    options = {"k_range": "30:30", "encoding": "raw", "max_excluded_ids": 0}
+    if has_query_sample:
+        build_and_delete_input(cluster, tmp_path, base, sample, **options)
+    else:
+        write_matrix(tmp_path / "base.fbin", base)
+        cluster.build("items", tmp_path / "base.fbin", "cosine", **options)
+    cluster.kill("worker0")
+    topic = find_missed_topic(cluster.connect(), base, 30, random)[:100]
+    # The node forgets the queries of that search.
+    cluster.kill("node0")
+    cluster.start()
+    client = cluster.connect()
+    assert measure_recalls(client, base, topic, 30)[0].mean() < TARGET - 0.03
+    wait_until(lambda: "misses its recall target" in cluster.run("status").stdout)
+    wait_until(lambda: measure_recalls(client, base, topic, 30)[0].mean() >= TARGET, timeout=300)
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 300), 30)[0], 30)
+    assert ("recalibrates version 1" in cluster.read_log("controller0")) == has_query_sample
+
+
+@pytest.mark.parametrize("obstacle", ["as_of_revision", "rollback", "compactions"])
+def test_coarse_codes_are_rebuilt(start_cluster, tmp_path, obstacle):
+    settings = FREQUENT_AUDITS | {
+        "controller.compaction_min_changed_rows": 1,
+        "controller.compaction_changed_share": 0.001,
+    }
+    cluster = start_cluster(nodes=1, workers=3, settings=settings)
+    random = np.random.default_rng(1)
+    base, sample = np.split(generate_mix(random, 0, 9000), [8000])
+    options = {"k_range": f"{K}:{K}", "max_excluded_ids": 0, "no_precise_lists": True}
+    if obstacle == "as_of_revision":
+        options["as_of_revision"] = 0
+    for _ in range(2 if obstacle == "rollback" else 1):
+        build_and_delete_input(cluster, tmp_path, base, sample, "l2", **options)
+    if obstacle == "rollback":
+        cluster.run("rollback", "items")
+    client = cluster.connect()
+    queries = -generate_mix(random, 0, 1000)
+    batches = itertools.cycle(np.split(queries, 10))
+    absent_ids = itertools.count(len(base), 10)
+
+    def is_answered():
+        if obstacle == "compactions":
+            client.delete("items", next(absent_ids) + np.arange(10))
+        results = client.search_batch(
+            "items", next(batches), K, timeout=60, allow_below_target=True
+        )
+        return not any(result.is_below_target for result in results)
+
+    assert not is_answered()
+    wait_until(is_answered, timeout=300)
+    assert_promise_holds(measure_recalls(client, base, -generate_mix(random, 0, 300), K)[0], K)
+    serving = cluster.get_versions_by_state("items")["serving"]
+    assert serving["summary"]["input_version"] == 1
+    assert serving["is_publication_held"] == (obstacle == "rollback")
+
+
+def test_audit_keeps_its_answers_across_a_compaction(start_cluster, tmp_path):
+    settings = FREQUENT_AUDITS | {"controller.compaction_min_changed_rows": 1}
+    cluster = start_cluster(nodes=1, workers=1, settings=settings)
+    dataset = generate_dataset(tmp_path, 2000, query_count=100)
+    index = WrittenIndex(cluster, "items", dataset.base, {}, "l2", k_range=f"{K}:{K}")
+
+    def wait_for_audited_count(count):
+        wait_until(lambda: (read_audit_metric(cluster, "audited_queries", "items") or 0) >= count)
+
+    index.search(dataset.queries, K)
+    wait_for_audited_count(75)
+    index.delete(range(300))
+    wait_until(lambda: cluster.get_versions_by_state("items")["serving"]["version"] > 1)
+    index.search(dataset.queries, K)
+    wait_for_audited_count(150)
+
+
+def test_searches_with_several_vectors_raise_no_alarm_among_written_rows(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=2, settings=FREQUENT_AUDITS)
+    dataset = generate_dataset(tmp_path, 6600, query_count=800)
+    options = {"queries": dataset.learn_path, "k_range": "10:100"}
+    index = WrittenIndex(cluster, "items", dataset.base[:6000], {}, "l2", **options)
+    index.upsert(range(6000, 6600), dataset.base[6000:])
+    for vectors in dataset.queries.reshape(100, 8, -1):
+        index.client.search("items", vectors, 50, timeout=60)
+    wait_until(lambda: (read_audit_metric(cluster, "audited_queries", "items") or 0) >= 75)
+    assert read_audit_metric(cluster, "audited_written_row_recall", "items") >= TARGET
+    assert "misses its recall target" not in cluster.read_log("controller0")
+
+
+def test_few_live_queries_do_not_replace_a_larger_stored_sample(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=2, settings={"node.queries_per_recall_audit": 0})
+    random = np.random.default_rng(1)
+    base, sample, traffic = np.split(generate_mix(random, 0, 7400), [3000, 7000])
+    build_and_delete_input(cluster, tmp_path, base, sample, k_range=f"{K}:{K}", encoding="raw")
+    count = cluster.get_versions_by_state("items")["serving"]["summary"]["recall"]["query_count"]
+    cluster.connect().search_batch("items", traffic, K, timeout=60)
+    rebuild = cluster.run_json("rebuild", "items", retrain=True)
+    assert rebuild["summary"]["recall"]["query_count"] >= 0.9 * count
