@@ -17,6 +17,9 @@ The export alone cannot be compared either, since the served rows may be newer o
 the exported rows that no upsert has replaced, and the build merges again if they are in another space. The first
 attempt of that read the merged rows as the export, and kept all old vectors.
 
+A model test found that both comparisons are silent with 40 rows. With `--allow-space-change` and fewer than 128 rows on
+either side, a build therefore assumes another space.
+
 Two versions that no build has compared can have one id and different spaces. `publish` refuses that on an index with
 writes.
 

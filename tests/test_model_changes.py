@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import flashvec
+from harness import wait_until
 from harness.exports import build_export
 
 ROW_COUNT = 1000
@@ -134,6 +135,19 @@ def test_upsert_reaches_only_the_versions_of_its_space(cluster, upserted_count):
     assert_vectors(client, index, IDS, old_vectors)
 
 
+def test_space_change_is_assumed_if_the_rows_are_too_few_to_compare(cluster):
+    ids = IDS[:12]
+    build_export(cluster, "small", ids, embed(1, ids))
+    client = cluster.connect()
+    client.upsert("small", ids[:6], embed(1, ids[:6]))
+    options = {"allow_space_change": True, "allow_missing_upserts": True}
+    build_export(cluster, "small", ids, embed(2, ids), **options)
+    assert_vectors(client, "small", ids, embed(2, ids))
+    client.upsert("small", ids[:6], embed(2, ids[:6]))
+    cluster.run("rollback", "small")
+    assert_vectors(client, "small", ids, embed(1, ids))
+
+
 def test_daily_build_of_a_new_space_keeps_its_upserts(cluster):
     build_export(cluster, "daily", IDS, embed(1, IDS))
     build_export(cluster, "daily", IDS, embed(2, IDS), allow_space_change=True)
@@ -172,6 +186,24 @@ def test_added_attribute_can_be_written_during_its_build_and_is_not_erased_silen
     cluster.run("publish", "colors", 2)
     rows = client.get("colors", IDS[:5], timeout=60)
     assert rows.attributes["color"].tolist() == ["red", "blue", "green", None, "red"]
+
+
+def test_stored_version_of_a_new_tag_accepts_its_own_attribute_types(cluster):
+    build_export(cluster, "typed", IDS, embed(1, IDS), {"price": IDS}, model_tag="v1")
+    options = {"model_tag": "v2", "no_publish": True}
+    build_export(cluster, "typed", IDS, embed(2, IDS), {"price": IDS + 0.5}, **options)
+    client = cluster.connect()
+
+    def try_upsert():
+        try:
+            return client.upsert("typed", [7], embed(2, [7]), {"price": [3.5]}, model_tag="v2")
+        except flashvec.InvalidArgumentError:
+            return False
+
+    # Nodes learn of a stored version asynchronously.
+    wait_until(try_upsert)
+    cluster.run("publish", "typed", 2)
+    assert client.get("typed", [7], model_tag="v2", timeout=60).attributes["price"][0] == 3.5
 
 
 def test_upsert_changes_only_the_given_attributes_of_other_tags(cluster):

@@ -145,15 +145,19 @@ class ColumnEncoder {
 };
 
 absl::Status EncodeAttributes(const v1::WriteRequest& request, const pb::VersionManifest& manifest,
-                              const WriteSchema* pending_schema, pb::WriteRecord& record) {
+                              PendingTarget pending, pb::WriteRecord& record) {
   using Attribute = WriteSchema::Attribute;
   const AttributeColumns& columns = manifest.codec().attributes();
   // Those of `columns`, and then the pending ones.
   std::vector<Attribute> attributes = GetWriteSchema(manifest).attributes;
-  if (pending_schema != nullptr) {
-    for (const Attribute& attribute : pending_schema->attributes) {
-      if (std::ranges::count(attributes, attribute.name, &Attribute::name) > 0) continue;
-      attributes.push_back(attribute);
+  if (pending.schema != nullptr) {
+    for (const Attribute& attribute : pending.schema->attributes) {
+      const auto served = std::ranges::find(attributes, attribute.name, &Attribute::name);
+      if (served == attributes.end()) {
+        attributes.push_back(attribute);
+      } else if (pending.receives_vectors && !attribute.type_name.empty()) {
+        served->type_name = attribute.type_name;
+      }
     }
   }
   std::vector<const v1::AttributeValues*> values_by_column(attributes.size());
@@ -177,8 +181,10 @@ absl::Status EncodeAttributes(const v1::WriteRequest& request, const pb::Version
       record.set_omitted_attribute_mask(record.omitted_attribute_mask() | 1U << i);
     }
     record.add_attribute_names(attributes[i].name);
-    encoders.emplace_back(is_pending ? pb::AttributeColumn::default_instance() : columns[i],
-                          ParseTypeName(attributes[i].type_name), values_by_column[i]);
+    const KeyType type = ParseTypeName(attributes[i].type_name);
+    const bool has_column = !is_pending && GetColumnType(columns[i]) == type;
+    encoders.emplace_back(has_column ? columns[i] : pb::AttributeColumn::default_instance(), type,
+                          values_by_column[i]);
   }
   for (int row = 0; row < request.ids_size(); ++row) {
     for (int i = 0; i < record.attribute_names_size(); ++i) {
@@ -247,7 +253,7 @@ absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::Wr
     record.set_has_signed_ids(request.has_signed_ids() && manifest.has_signed_ids());
     record.mutable_vectors()->Swap(request.mutable_vectors());
   }
-  RETURN_IF_ERROR(EncodeAttributes(request, manifest, pending.schema, record));
+  RETURN_IF_ERROR(EncodeAttributes(request, manifest, pending, record));
   result.set_index(request.index());
   result.set_version(manifest.version());
   // The node and the leader may themselves repeat a call, so each needs an id.

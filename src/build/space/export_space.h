@@ -17,7 +17,8 @@ namespace flashvec {
 inline constexpr uint32_t kRetainedSampleKey = 0;
 inline constexpr uint32_t kHiddenSampleKey = 1;
 
-// For either pin task. The first returns the assumed value. Fails as the check-space stage would.
-absl::StatusOr<uint64_t> ChooseSpaceId(const TaskContext& context);
+// For either pin task. The first returns the assumed value for an export of `row_count` rows. Fails
+// as the check-space stage would.
+absl::StatusOr<uint64_t> ChooseSpaceId(const TaskContext& context, uint64_t row_count);
 
 }  // namespace flashvec

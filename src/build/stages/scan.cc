@@ -190,11 +190,15 @@ absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history) {
 absl::Status RunPinTask(TaskContext& context) {
   const pb::BuildSpec& spec = context.spec();
   pb::BuildLayout& layout = *context.summary().mutable_layout();
-  ASSIGN_OR_RETURN(const uint64_t space_id, ChooseSpaceId(context));
-  layout.set_space_id(space_id);
-  const bool pins_merged_rows =
-      context.input().has_snapshot() && space_id == context.layout().space_id();
+  bool pins_merged_rows = context.input().has_snapshot();
   ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinRows(context, pins_merged_rows, layout));
+  ASSIGN_OR_RETURN(const uint64_t space_id, ChooseSpaceId(context, snapshot.vector_count()));
+  if (pins_merged_rows && space_id != context.layout().space_id()) {
+    pins_merged_rows = false;
+    layout.Clear();
+    ASSIGN_OR_RETURN(snapshot, PinRows(context, pins_merged_rows, layout));
+  }
+  layout.set_space_id(space_id);
   RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SNAPSHOT, 0, snapshot));
   // Only the input of a merge can be empty, and a layout cannot.
   snapshot.set_vector_count(std::max<uint64_t>(snapshot.vector_count(), 1));

@@ -98,6 +98,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_metric(request.metric());
   // Under inner product, queries and items usually come from different towers of a model.
   spec.set_requires_real_queries(request.metric() == v1::METRIC_INNER_PRODUCT);
+  spec.set_allow_space_change(request.allow_space_change());
   spec.set_allow_unrelated_queries(request.allow_unrelated_queries());
   spec.set_request_id(request.request_id());
   pb::RecallPromise& promise = *spec.mutable_promise();
