@@ -56,7 +56,9 @@ void ListAttributeChanges(const v1::VersionSummary& served, const v1::VersionSum
 void ListIdChanges(const v1::VersionSummary& served, const v1::VersionSummary& candidate,
                    std::vector<std::string>& changes) {
   const auto get_type_name = [](bool is_signed) { return is_signed ? "int64" : "uint64"; };
-  if (candidate.has_has_signed_ids() && candidate.has_signed_ids() != served.has_signed_ids()) {
+  // A format without `has_explicit_ids` does not record whether the input had negative ids either.
+  if (served.has_has_explicit_ids() && candidate.has_has_signed_ids() &&
+      candidate.has_signed_ids() != served.has_signed_ids()) {
     changes.push_back(FormatChange("the id type", get_type_name(served.has_signed_ids()),
                                    get_type_name(candidate.has_signed_ids())));
   }
