@@ -302,6 +302,7 @@ class AdminClient:
         allow_space_change: bool = False,
         allow_schema_change: bool = False,
         allow_missing_upserts: bool = False,
+        allow_stale_export: bool = False,
         discard_rollback_version: bool = False,
         request_id: str = "",
     ) -> admin_pb.IndexInfo:
@@ -313,6 +314,7 @@ class AdminClient:
             allow_space_change=allow_space_change,
             allow_schema_change=allow_schema_change,
             allow_missing_upserts=allow_missing_upserts,
+            allow_stale_export=allow_stale_export,
             discard_rollback_version=discard_rollback_version,
             request_id=request_id,
         )

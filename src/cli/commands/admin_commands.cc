@@ -190,6 +190,7 @@ void AddPublishCommand(CommandLine& command_line, v1::PublishMode mode, const st
       "Accept another embedding space than the served version has");
   AddAllowSchemaChangeFlag(command, request);
   AddAllowMissingUpsertsFlag(command, request);
+  AddAllowStaleExportFlag(command, request);
 }
 
 void AddVersionCommands(CommandLine& command_line) {

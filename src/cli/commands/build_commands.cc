@@ -372,6 +372,7 @@ void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
       "Accept another embedding space than the served version has");
   AddAllowSchemaChangeFlag(command, request);
   AddAllowMissingUpsertsFlag(command, request);
+  AddAllowStaleExportFlag(command, request);
   AddCommonOptions(command, arguments);
 }
 

@@ -58,4 +58,11 @@ void AddAllowMissingUpsertsFlag(CLI::App& command, Request& request) {
       "Accept the lack of rows that were upserted only for another model or schema");
 }
 
+template <typename Request>
+void AddAllowStaleExportFlag(CLI::App& command, Request& request) {
+  command.add_flag_callback(
+      "--allow-stale-export", [&request] { request.set_allow_stale_export(true); },
+      "Accept an export that appears to lack writes up to its --as-of-revision");
+}
+
 }  // namespace flashvec

@@ -10,6 +10,7 @@
 #include "catalog/records.h"
 #include "catalog/version_schema.h"
 #include "control/fleet/missing_upserts.h"
+#include "control/fleet/stale_export.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
@@ -138,6 +139,10 @@ absl::StatusOr<VersionComparison> CompareWithReplacedVersion(ObjectStore& store,
   if (comparison.refusal.ok() && !request.allow_missing_upserts() &&
       request.mode() != v1::PUBLISH_MODE_LOAD) {
     RETURN_IF_ERROR(CheckMissingUpserts(store, index, version, comparison.refusal));
+  }
+  if (comparison.refusal.ok() && !request.allow_stale_export() &&
+      request.mode() != v1::PUBLISH_MODE_LOAD) {
+    RETURN_IF_ERROR(CheckExportHasWrites(store, index, version, comparison.refusal));
   }
   return comparison;
 }

@@ -1,0 +1,21 @@
+// Detects an --as-of-revision that is too high, with which a build would lose acknowledged writes;
+// see journal/export-revision-check.md.
+#pragma once
+
+#include <cstdint>
+
+#include <absl/status/status.h>
+
+#include "flashvec/internal/catalog.pb.h"
+#include "storage/objects/object_store.h"
+
+namespace flashvec {
+
+// Compares the rows of `version` with a sample of the last writes that its export should include.
+// Sets `refusal` if, from some revision on, most of those rows are as they were before the write.
+// Compares nothing if the log or a version is missing or damaged, because a build from an export is
+// how those are replaced. Returns the other errors of `store`.
+absl::Status CheckExportHasWrites(ObjectStore& store, const pb::IndexRecord& index,
+                                  uint64_t version, absl::Status& refusal);
+
+}  // namespace flashvec
