@@ -37,5 +37,8 @@ therefore ends with a segment that makes every earlier subscription start again.
 had to have passed; a segment that an operator copied back then made readers restart forever. A subscription now
 compares that segment with the head that it knew at its start.
 
+Intact segments have copies of the lost calls' request ids. A list of the gaps in every later segment would filter them,
+but that segment instead retracts each id with a newer entry, which is copied and expires like any other.
+
 The log's end needs no consent if every served version has merged it. The leader then continues above it and leaves the
 gap, so older versions still fail to load. This is also how a build of a current export repairs a log.

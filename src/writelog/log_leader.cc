@@ -409,12 +409,12 @@ absl::StatusOr<v1::RepairLogResponse> LogLeader::RepairLog(const std::string& in
   ASSIGN_OR_RETURN(const FilledGaps gaps, FillGaps(log->stored, first_revision, term));
 
   writer_lock.lock();
-  if (gaps.last_lost_revision != 0) {
+  if (!gaps.unannounced.empty()) {
     spdlog::warn("giving up lost writes of index {} up to revision {}", index,
-                 gaps.last_lost_revision);
+                 gaps.unannounced.rbegin()->first);
     log->writer = nullptr;
     log->may_be_outdated = true;
-    RETURN_IF_ERROR(AnnounceLostWrites(log->stored, gaps.last_lost_revision, term));
+    RETURN_IF_ERROR(AnnounceLostWrites(log->stored, gaps, term));
     RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
   }
   response.mutable_lost_ranges()->Add(gaps.ranges.begin(), gaps.ranges.end());

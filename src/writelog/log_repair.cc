@@ -7,6 +7,7 @@
 #include <absl/time/clock.h>
 
 #include "util/status_macros.h"
+#include "writelog/request_history.h"
 
 namespace flashvec {
 namespace {
@@ -59,7 +60,9 @@ class GapFiller {
     RETURN_IF_ERROR(FillGap(segment->end.revision));
     const pb::LogSegment& message = segment->message;
     announced_revision_ = std::max(announced_revision_, message.last_lost_revision());
-    if (message.is_gap()) RecordGapEnd(segment->end.revision);
+    if (message.is_gap() && segment->end.revision > announced_revision_) {
+      gaps_.unannounced[segment->end.revision] = previous_revision;
+    }
     next_revision_ = previous_revision;
     next_checksum_ = message.is_gap() ? std::nullopt : std::optional(message.previous_checksum());
     return absl::OkStatus();
@@ -74,7 +77,7 @@ class GapFiller {
       gaps_.ranges.emplace_back().set_last_revision(next_revision_);
     }
     gaps_.ranges.back().set_first_revision(previous_revision + 1);
-    gaps_.last_lost_revision = std::max(gaps_.last_lost_revision, next_revision_);
+    gaps_.unannounced[next_revision_] = previous_revision;
     next_revision_ = previous_revision;
     next_checksum_.reset();
     return absl::OkStatus();
@@ -90,11 +93,6 @@ class GapFiller {
   bool MayPrecedeNext(const Segment& segment) const {
     if (segment.end.revision != next_revision_) return segment.end.revision < next_revision_;
     return segment.message.is_gap() || !next_checksum_ || *next_checksum_ == segment.end.checksum;
-  }
-
-  void RecordGapEnd(uint64_t revision) {
-    if (revision <= announced_revision_) return;
-    gaps_.last_lost_revision = std::max(gaps_.last_lost_revision, revision);
   }
 
   const StoredLog& log_;
@@ -166,11 +164,20 @@ absl::StatusOr<FilledGaps> FillGaps(const StoredLog& log, uint64_t first_revisio
   return filler.TakeGaps();
 }
 
-absl::Status AnnounceLostWrites(const StoredLog& log, uint64_t last_lost_revision, uint64_t term) {
+absl::Status AnnounceLostWrites(const StoredLog& log, const FilledGaps& gaps, uint64_t term) {
   ASSIGN_OR_RETURN(const LogHead head, log.ReadHead());
   pb::LogSegment segment = CreateEmptySegment(head.end.revision, head.end.revision + 1, term);
   segment.set_previous_checksum(head.end.checksum);
-  segment.set_last_lost_revision(last_lost_revision);
+  segment.set_last_lost_revision(gaps.unannounced.rbegin()->first);
+  const auto is_lost = [&](uint64_t revision) {
+    const auto gap = gaps.unannounced.lower_bound(revision);
+    return gap != gaps.unannounced.end() && gap->second < revision;
+  };
+  const int64_t unix_seconds = absl::ToUnixSeconds(absl::Now());
+  RequestHistory history;
+  RETURN_IF_ERROR(history.LoadEntries(log, head.end.revision, unix_seconds).status());
+  history.StoreEntries(history.CreateRetractions(is_lost, head.end.revision + 1, unix_seconds),
+                       segment);
   return RetryIfExtended(log.CreateSegment(head.end.revision, EncodeSegment(segment).bytes));
 }
 

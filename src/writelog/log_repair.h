@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -44,15 +45,17 @@ absl::Status ContinueLog(const StoredLog& log, const LogEnd& end, uint64_t term)
 struct FilledGaps {
   // Ascending.
   std::vector<v1::RevisionRange> ranges;
-  // For AnnounceLostWrites. It also covers an interrupted earlier call, and is 0 without a gap.
-  uint64_t last_lost_revision = 0;
+  // Those without an announcement, also of an interrupted earlier call: by the last revision of
+  // each, the revision that precedes it.
+  std::map<uint64_t, uint64_t> unannounced;
 };
 
 // Reads the segments after `first_revision`, and replaces those that are missing or damaged by ones
 // without writes. The log must have no LogEnd::loss. Writers may append meanwhile.
 absl::StatusOr<FilledGaps> FillGaps(const StoredLog& log, uint64_t first_revision, uint64_t term);
 
-// Appends a segment that makes the nodes discard the lost writes that they still hold.
-absl::Status AnnounceLostWrites(const StoredLog& log, uint64_t last_lost_revision, uint64_t term);
+// Appends a segment that makes the nodes discard the lost writes that they still hold, and that
+// frees their request ids. `gaps.unannounced` is not empty.
+absl::Status AnnounceLostWrites(const StoredLog& log, const FilledGaps& gaps, uint64_t term);
 
 }  // namespace flashvec

@@ -138,9 +138,23 @@ TEST(LogRepairTest, AnInterruptedRepairIsAnnouncedOnce) {
   ASSERT_OK(log.Repair({4, true}));
   ASSERT_OK_AND_ASSIGN(const FilledGaps gaps, log.Repair({4, true}));
   EXPECT_THAT(gaps.ranges, IsEmpty());
-  EXPECT_EQ(gaps.last_lost_revision, 2);
-  ASSERT_OK(AnnounceLostWrites(log.log, 2, kTerm));
-  EXPECT_EQ(log.Repair({5, true})->last_lost_revision, 0);
+  EXPECT_THAT(gaps.unannounced, ElementsAre(std::pair(2, 1)));
+  ASSERT_OK(AnnounceLostWrites(log.log, gaps, kTerm));
+  EXPECT_THAT(log.Repair({5, true})->unannounced, IsEmpty());
+}
+
+TEST(LogRepairTest, ALostCallIsAppliedOnceIfItIsRepeatedAtAnyLaterRevision) {
+  const DamagedLog log(20, 1);
+  for (size_t segment = 0; segment < 14; ++segment) log.FlipBit(segment, 0);
+  ASSERT_OK(AnnounceLostWrites(log.log, log.Repair({20, true}).value(), kTerm));
+  for (uint64_t id = 1; id <= 14; ++id) {
+    if (id == 10) {
+      ASSERT_OK(TrimLog(log.log, 18));
+    }
+    EXPECT_EQ(log.AppendId(id).value(), 21 + id);
+    EXPECT_EQ(log.AppendId(id).value(), 21 + id);
+  }
+  EXPECT_EQ(log.AppendId(15).value(), 15);
 }
 
 TEST(LogRepairTest, LowersTheStartOfALogThatWasCopiedAfterTheCatalog) {

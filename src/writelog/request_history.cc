@@ -12,6 +12,9 @@
 namespace flashvec {
 namespace {
 
+// The content hash of an entry that retracts the earlier ones with its id.
+constexpr uint64_t kRetractionHash = UINT64_MAX;
+
 // Returns the segment that contains `revision`, or the start marker if that is trimmed. In place of
 // a lost object it returns the last intact one before it, so that only the lost calls are
 // forgotten.
@@ -74,7 +77,8 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
 
 const RequestEntry* RequestHistory::FindEntry(uint64_t id_hash) const {
   const auto entry = entries_by_id_.find(id_hash);
-  return entry == entries_by_id_.end() ? nullptr : entry->second;
+  if (entry == entries_by_id_.end()) return nullptr;
+  return entry->second->content_hash == kRetractionHash ? nullptr : entry->second;
 }
 
 absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call) const {
@@ -93,9 +97,20 @@ void RequestHistory::EraseExpiredEntries(int64_t unix_seconds) {
   while (!entries_.empty() && IsExpired(entries_.front(), entries_.size() - 1, unix_seconds)) {
     const RequestEntry& oldest = entries_.front();
     forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, oldest.unix_seconds);
-    if (FindEntry(oldest.id_hash) == &oldest) entries_by_id_.erase(oldest.id_hash);
+    if (entries_by_id_.at(oldest.id_hash) == &oldest) entries_by_id_.erase(oldest.id_hash);
     entries_.pop_front();
   }
+}
+
+std::vector<RequestEntry> RequestHistory::CreateRetractions(
+    absl::FunctionRef<bool(uint64_t revision)> is_lost, uint64_t revision,
+    int64_t unix_seconds) const {
+  std::vector<RequestEntry> retractions;
+  for (const RequestEntry& entry : entries_) {
+    if (!is_lost(entry.revision) || FindEntry(entry.id_hash) != &entry) continue;
+    retractions.push_back({revision, entry.id_hash, kRetractionHash, 0, unix_seconds});
+  }
+  return retractions;
 }
 
 void RequestHistory::StoreEntries(std::span<const RequestEntry> new_entries,

@@ -11,8 +11,10 @@
 #include <cstdint>
 #include <deque>
 #include <span>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/log_service.pb.h"
@@ -54,6 +56,11 @@ class RequestHistory {
   absl::Status AdmitCall(const pb::AppendRequest& call) const;
   void AddEntry(const RequestEntry& entry);
   void EraseExpiredEntries(int64_t unix_seconds);
+
+  // Returns entries with `revision` that make the ids of the lost calls unknown again, although
+  // intact segments have copies of their entries.
+  std::vector<RequestEntry> CreateRetractions(absl::FunctionRef<bool(uint64_t revision)> is_lost,
+                                              uint64_t revision, int64_t unix_seconds) const;
 
   // Sets the request fields of `segment`, whose own calls are `new_entries`.
   void StoreEntries(std::span<const RequestEntry> new_entries, pb::LogSegment& segment) const;
