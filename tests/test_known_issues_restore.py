@@ -1,5 +1,6 @@
 """Open bugs after a restore of etcd or a backup; see docs/reference/known-issues.md."""
 
+import re
 import shutil
 import signal
 
@@ -9,6 +10,7 @@ import flashvec
 from harness import generate_dataset, wait_until
 from harness.etcd_data import restart_etcd_empty
 from harness.node_copies import start_as_node1
+from harness.runbook import SmallIndex, restart_processes
 from harness.served_index import ServedIndex
 
 
@@ -56,3 +58,23 @@ def test_backup_that_is_restored_into_the_same_state_directory_reuses_no_epoch(
     shutil.copytree(tmp_path / "backup", cluster.directory, dirs_exist_ok=True)
     cluster.start()
     assert index.admin.deny_ids(index.name, [1]).epoch > lost_epoch
+
+
+@pytest.mark.xfail(
+    reason="no record of the write is left", raises=pytest.fail.Exception, strict=True
+)
+def test_loss_of_the_log_end_is_detected_without_etcd_and_the_nodes_memory(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1)
+    index = SmallIndex(cluster)
+    index.delete_row(1)
+    index.delete_row(2)
+
+    def lose_records():
+        index.list_segment_paths()[-1].unlink()
+        # As if the leader had been killed before it recorded the head.
+        cluster.run_etcdctl("del", "/flashvec/log-heads")
+
+    restart_processes(cluster, ["node0", "controller0"], lose_records)
+    wait_until(lambda: re.search(r"node0 +\d+ +ready|repair-log", cluster.run("status").stdout))
+    with pytest.raises(flashvec.FlashvecError):
+        cluster.connect().delete("items", [3], timeout=60)

@@ -143,6 +143,26 @@ def test_restored_backup_is_kept_until_it_is_adopted(start_cluster, other_fault)
     assert not re.search("items|ads", str(cluster.get_status()["warnings"]))
 
 
+def test_adoption_unpublishes_an_index_that_the_backup_lacks(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    back_up_store(cluster)
+    later_index = SmallIndex(cluster, "ads")
+    later_index.deny_ids(pad_denial(7))
+    later_index.delete_row(8)
+    restart_processes(
+        cluster,
+        ["controller0", "worker0", "node0"],
+        lambda: run_runbook_commands(cluster, COPY_COMMANDS),
+    )
+    wait_until(lambda: "adopt-store" in cluster.run("status", check=False).stdout)
+
+    assert "its model tag is unpublished" in run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "ready")
+    later_index.build_export(k_range="100:1000")
+    later_index.check_rows(later_index.delete_row(9))
+
+
 def test_restore_of_only_the_catalog_objects_needs_no_step(start_cluster):
     index = start_index(start_cluster)
     cluster = index.cluster
