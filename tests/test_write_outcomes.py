@@ -49,7 +49,7 @@ def test_repeated_write_returns_its_revision_after_a_rollback(start_cluster, fir
     assert [upsert_stock(2, "integer"), upsert_stock(2.5, "float")] == revisions
     for request_id in ("float", "new"):
         with pytest.raises(flashvec.InvalidArgumentError, match="stock") as error:
-            upsert_stock(3.5, request_id)
+            upsert_stock("many", request_id)
         assert not error.value.is_outcome_unknown
     assert client.get_revision("items") == revisions[-1]
 
