@@ -13,7 +13,7 @@ partial copy of a node's checks. Tests showed [wrong rows](bugs/writes-ignore-id
 | Add the names to the catalog's version summary | Versions of release 0.5.0 would lack them, and the checks also need the dictionaries |
 | Read the manifest from the store | A writer would need the store's credentials |
 | Send each call to a node with a flag for validation only | A node of 0.5.0 would ignore the flag and write, and all rows travel twice |
-| **The controller returns the manifest without its lists** | Chosen. It works for every stored version, and the command can run the node's own validation |
+| **The controller returns the manifest without its lists** | Chosen. It works for every stored version, and the command can run the node's own validation. The answer includes the tag and the attributes of a build that is not published yet, which nodes accept too |
 
 An id list asks only if it is a table with another column than `id`, so a takedown from a plain list depends on nothing new.
 

@@ -71,6 +71,8 @@ def test_refused_version_is_published_only_with_the_option(cluster):
     assert not source.client.get("undone", [0]).found[0]
     cluster.connect_admin().publish("undone", 2, allow_stale_export=True)
     assert source.client.get("undone", [0]).found[0]
+    options["as_of_revision"] = source.delete_row(1)
+    cluster.run("build", "undone", allow_stale_export=True, **options)
 
 
 def test_export_may_be_newer_than_the_writes(cluster):

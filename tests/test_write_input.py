@@ -58,7 +58,7 @@ def test_commands_use_the_columns_of_the_build(cluster, tmp_path):
     cluster.build("skus", path, **OPTIONS, **options)
     # Neither a build that merges a write nor a compaction forgets the columns.
     cluster.connect().update("skus", [0], {"price": [0]})
-    cluster.build("skus", path)
+    assert "--as-of-revision" in str(cluster.build("skus", path)["warnings"])
     for sku, suffix in enumerate(SUFFIXES, 1):
         path = write_rows(f"a.{suffix}", [sku], tower=[[1.0] * 4], image=[[2.0] * 4])
         cluster.run("upsert", "skus", input=path)
@@ -160,6 +160,35 @@ def test_id_lists_that_pandas_writes_by_default_need_an_option(cluster, tmp_path
     assert list_missing_ids(cluster, command) == [1, 2]
     cluster.run(command, command, ids=tmp_path / "series.txt", no_header=True)
     assert list_missing_ids(cluster, command) == [0, 1, 2]
+
+
+def test_commands_write_for_builds_that_are_not_published_yet(cluster, tmp_path):
+    columns = {"id": IDS, "old": list(VECTORS), "new": list(VECTORS[:, :3]), "price": IDS}
+    path = write_table(tmp_path / "items.parquet", **columns)
+    cluster.build("pending", path, embedding_column="old", **OPTIONS)
+    options = {"embedding_column": "new", "attribute_columns": "price", "model_tag": "v2"}
+    cluster.pause("worker0")
+    cluster.pause("worker1")
+    version = cluster.build("pending", path, no_publish=True, detach=True, **OPTIONS, **options)[
+        "version"
+    ]
+
+    def write_row(row):
+        columns = {"old": [[1.0] * 4], "new": [[2.0] * 3], "price": [7]}
+        path = write_table(tmp_path / "a.parquet", id=[row], **columns)
+        return {"input": path, "model_tag": "v2", "attribute_columns": "price"}
+
+    # The column of the served tag must not be taken for that of the running build.
+    assert "--embedding-column" in cluster.run_failing("upsert", "pending", **write_row(0))
+    cluster.run("upsert", "pending", embedding_column="new", **write_row(0))
+    cluster.resume("worker0")
+    cluster.resume("worker1")
+    cluster.run("attach", "pending", version)
+    cluster.run("upsert", "pending", **write_row(1))
+    cluster.run("publish", "pending", version)
+    rows = cluster.connect().get("pending", [0, 1], model_tag="v2", min_revision=2, timeout=60)
+    assert rows.vectors.tolist() == [[2.0] * 3] * 2
+    assert rows.attributes["price"].tolist() == [7, 7]
 
 
 def test_small_rows_with_lists_are_one_call(cluster, tmp_path):

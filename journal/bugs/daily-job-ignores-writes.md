@@ -8,7 +8,7 @@
 
 **Fix.** `deploy/rebuild.sh` reads the revision with `flashvec get-revision`, runs the operator's export, and passes the revision
 and the reported row count to the build. That order cannot give too high a revision. A metadata file in the export was rejected,
-because every exporter would have had to learn its format.
+because every exporter would have had to learn its format. A build that replays writes without a revision now warns.
 
 **Cost.** The unit needs an `EXPORT_COMMAND`.
 

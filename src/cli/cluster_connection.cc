@@ -96,13 +96,16 @@ absl::StatusOr<v1::VersionInfo> ClusterConnection::FindVersion(
                                                     selector.model_tag, "\"; see --model-tag"));
 }
 
-absl::StatusOr<pb::VersionManifest> ClusterConnection::ReadSchema(
-    const VersionSelector& selector) const {
-  ASSIGN_OR_RETURN(const v1::VersionInfo version, FindVersion(selector));
+absl::StatusOr<pb::IndexSchema> ClusterConnection::ReadSchema(const std::string& index,
+                                                              const std::string& model_tag) const {
   pb::GetSchemaRequest request;
-  request.set_index(selector.index);
-  request.set_version(version.version());
-  absl::StatusOr<pb::VersionManifest> schema = Call(&pb::SchemaService::Stub::GetSchema, request);
+  request.set_index(index);
+  request.set_model_tag(model_tag);
+  absl::StatusOr<pb::IndexSchema> schema = Call(&pb::SchemaService::Stub::GetSchema, request);
+  // That error tells a missing index from a missing tag, and names the option.
+  if (absl::IsFailedPrecondition(schema.status())) {
+    RETURN_IF_ERROR(FindVersion({.index = index, .model_tag = model_tag}).status());
+  }
   if (!absl::IsUnimplemented(schema.status())) return schema;
   return absl::FailedPreconditionError(
       "the leading controller runs an earlier release than this command; upgrade it first");

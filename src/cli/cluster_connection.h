@@ -12,6 +12,7 @@
 #include "bench/search_transport.h"
 #include "cli/config/config.h"
 #include "flashvec/internal/manifest.pb.h"
+#include "flashvec/internal/schema_service.pb.h"
 #include "flashvec/v1/admin_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"
 #include "rpc/grpc/leader_channel.h"
@@ -68,7 +69,8 @@ class ClusterConnection {
   absl::StatusOr<v1::IndexInfo> GetIndex(const std::string& index) const;
   absl::StatusOr<v1::VersionInfo> FindVersion(const VersionSelector& selector) const;
   // Needs no access to the object store; see pb::SchemaService.
-  absl::StatusOr<pb::VersionManifest> ReadSchema(const VersionSelector& selector) const;
+  absl::StatusOr<pb::IndexSchema> ReadSchema(const std::string& index,
+                                             const std::string& model_tag) const;
   absl::StatusOr<StoredVersion> OpenVersion(const VersionSelector& selector) const;
 
   // The configured addresses or, if there are none, those that the controller knows.

@@ -181,6 +181,7 @@ absl::StatusOr<WriteInput> WriteInput::Open(WriteInputOptions options) {
   }
   WriteInput input(std::move(options));
   for (const InputFile& file : input.options_.files) RETURN_IF_ERROR(input.AddFile(file));
+  if (input.files_.empty()) input.options_.dimension = 0;
 
   Names used_names;
   for (const File& file : input.files_) {
@@ -228,6 +229,7 @@ absl::Status WriteInput::AddFile(const InputFile& input) {
   ASSIGN_OR_RETURN(reader, VectorReader::Open(input, file.reader_options));
   ASSIGN_OR_RETURN(file.ranges, reader->SplitRows(kRangeRowCount));
   if (file.ranges.empty()) return absl::UnavailableError(input.path + " has changed");
+  if (options_.dimension == kAnyDimension) options_.dimension = schema.dimension;
   if (schema.dimension != options_.dimension) {
     return absl::InvalidArgumentError(
         absl::StrFormat("%s has dimension %d, but the index has dimension %d", input.path,
@@ -365,7 +367,7 @@ absl::StatusOr<std::string> WriteInput::ExpandTuple(const File& file,
       key = ConsumeKey(tuple);
       columns = columns.subspan(1);
     }
-    if (!HasType(key, ParseTypeName(type_name))) {
+    if (ParseTypeName(type_name) != KeyType::kNull && !HasType(key, ParseTypeName(type_name))) {
       // The reader has converted every value that it can.
       return AddContext(ConvertKey(key, ParseTypeName(type_name)).status(),
                         absl::StrCat("attribute '", name, "'"));

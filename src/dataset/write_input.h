@@ -16,10 +16,13 @@
 
 namespace flashvec {
 
+// A WriteInputOptions::dimension that stands for that of the first file with rows.
+inline constexpr size_t kAnyDimension = SIZE_MAX;
+
 struct WriteInputOptions {
   struct Attribute {
     std::string name;
-    // A result of GetKeyTypeName.
+    // A result of GetKeyTypeName. Empty accepts every type.
     std::string type_name;
   };
 

@@ -162,6 +162,11 @@ absl::StatusOr<pb::Snapshot> PinRows(TaskContext& context, bool pins_merged_rows
   ASSIGN_OR_RETURN(pb::Snapshot snapshot,
                    PinSnapshot(spec, context.store(), warnings, /*preferred_embedding_column=*/{},
                                layout.mutable_default_attribute_types()));
+  if (MergesWrites(spec) && spec.is_input_revision_unknown()) {
+    warnings.emplace_back(
+        "the build replays every write of the index over its input, also over newer values; pass "
+        "--as-of-revision with the result of `flashvec get-revision` from before the export");
+  }
   for (const std::string& warning : warnings) {
     context.summary().add_warnings(SanitizeMessage(warning));
   }

@@ -12,17 +12,17 @@ namespace {
 constexpr double kDefaultCallsPerSecond = 100;
 
 absl::StatusOr<WriteInput> OpenUpserts(const Config& config, const UpsertArguments& arguments,
-                                       const pb::VersionManifest& version) {
-  ASSIGN_OR_RETURN(WriteInputOptions options, ResolveWriteInput(config, arguments.input, version));
+                                       const pb::IndexSchema& schema) {
+  ASSIGN_OR_RETURN(WriteInputOptions options, ResolveWriteInput(config, arguments.input, schema));
   options.first_row_id = arguments.first_id;
   if (arguments.operation == WriteOperation::kUpdate) {
     options.dimension = 0;
   } else if (!options.first_row_id && !options.ids_file) {
     ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(options.files[0], {}));
-    const VectorSchema& schema = reader->schema();
+    const VectorSchema& file_schema = reader->schema();
     const bool has_only_vectors =
-        schema.dimension != 0 && !schema.has_ids && schema.other_columns.empty();
-    if (has_only_vectors) options.first_row_id = version.vector_count();
+        file_schema.dimension != 0 && !file_schema.has_ids && file_schema.other_columns.empty();
+    if (has_only_vectors) options.first_row_id = schema.manifest().vector_count();
   }
   ASSIGN_OR_RETURN(WriteInput input, WriteInput::Open(std::move(options)));
   if (input.row_count() == 0) {
@@ -84,8 +84,7 @@ absl::StatusOr<WriteLoad> CreateWriteLoad(const ClusterConnection& cluster,
                                           const UpsertArguments& arguments,
                                           const QueryArguments& query,
                                           std::span<const float> probe_vector) {
-  ASSIGN_OR_RETURN(const pb::VersionManifest schema,
-                   cluster.ReadSchema({.index = query.index, .model_tag = query.model_tag}));
+  ASSIGN_OR_RETURN(const pb::IndexSchema schema, cluster.ReadSchema(query.index, query.model_tag));
   ASSIGN_OR_RETURN(WriteInput input, OpenUpserts(cluster.config(), arguments, schema));
   const size_t rows_per_call =
       arguments.rows_per_call != 0

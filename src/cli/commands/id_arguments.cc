@@ -39,8 +39,8 @@ absl::StatusOr<std::vector<uint64_t>> ReadIdArguments(const IdArguments& argumen
   ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ParseIds(arguments.texts));
   if (arguments.path.empty()) return ids;
   const auto read_index_columns = [&]() -> absl::StatusOr<IndexColumns> {
-    const absl::StatusOr<pb::VersionManifest> schema = cluster.ReadSchema(selector);
-    if (schema.ok()) return GetIndexColumns(*schema);
+    const auto schema = cluster.ReadSchema(selector.index, selector.model_tag);
+    if (schema.ok()) return GetIndexColumns(schema->manifest());
     return AddContext(schema.status(), "set --id-column, since that of the index cannot be read");
   };
   ASSIGN_OR_RETURN(

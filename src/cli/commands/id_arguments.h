@@ -32,7 +32,7 @@ void AddIdOptions(CLI::App& command, IdArguments& arguments);
 absl::StatusOr<std::vector<uint64_t>> ParseIds(const std::vector<std::string>& texts);
 
 // Returns the ids of `arguments.texts`, followed by those of the file. The columns of a table are
-// matched with those of the version that `selector` names.
+// matched with those of the index and model tag of `selector`.
 absl::StatusOr<std::vector<uint64_t>> ReadIdArguments(const IdArguments& arguments,
                                                       const ClusterConnection& cluster,
                                                       const VersionSelector& selector);

@@ -28,7 +28,7 @@ absl::Status LocateError(const absl::Status& status, const WriteInput& input, ui
 
 // Makes the strings of `rows` count toward the limit of distinct strings in the later calls.
 void AddStrings(std::span<const std::string> attribute_names, const VectorBatch& rows,
-                pb::VersionManifest& schema) {
+                pb::VersionManifest& manifest) {
   std::vector<std::vector<std::string_view>> strings(attribute_names.size());
   for (std::string_view tuple : rows.attribute_tuples) {
     for (std::vector<std::string_view>& column_strings : strings) {
@@ -37,7 +37,7 @@ void AddStrings(std::span<const std::string> attribute_names, const VectorBatch&
       });
     }
   }
-  for (pb::AttributeColumn& column : *schema.mutable_codec()->mutable_attributes()) {
+  for (pb::AttributeColumn& column : *manifest.mutable_codec()->mutable_attributes()) {
     const auto name = std::ranges::find(attribute_names, column.name());
     if (name == attribute_names.end()) continue;
     std::vector<std::string_view>& new_keys = strings[name - attribute_names.begin()];
@@ -69,7 +69,14 @@ absl::Status CheckIdsAreDistinct(std::vector<std::pair<uint64_t, uint64_t>> rows
 
 }  // namespace
 
-absl::Status ValidateWriteInput(pb::WriteKind kind, pb::VersionManifest schema, WriteInput& input) {
+absl::Status ValidateWriteInput(pb::WriteKind kind, pb::IndexSchema schema, WriteInput& input) {
+  pb::VersionManifest& manifest = *schema.mutable_manifest();
+  const v1::VersionSummary& summary = schema.pending();
+  WriteSchema pending_schema = {summary.model_tag(), summary.metric(), summary.dimension()};
+  for (const v1::AttributeSchema& attribute : summary.attributes()) {
+    pending_schema.attributes.push_back({attribute.name(), attribute.type()});
+  }
+  const PendingTarget pending = {&pending_schema, schema.is_tag_pending()};
   std::vector<std::pair<uint64_t, uint64_t>> rows_by_id;
   IdRange id_range;
   absl::Status first_error;
@@ -79,10 +86,11 @@ absl::Status ValidateWriteInput(pb::WriteKind kind, pb::VersionManifest schema, 
     for (const uint64_t id : rows.ids) rows_by_id.emplace_back(id, rows_by_id.size());
     id_range.AddRange(rows.id_range);
     ASSIGN_OR_RETURN(v1::WriteRequest request, ConvertRowsToRequest(input.attribute_names(), rows));
-    request.set_index(schema.index());
-    first_error = LocateError(CreateAppendRequest(kind, std::move(request), schema).status(), input,
-                              first_row);
-    AddStrings(input.attribute_names(), rows, schema);
+    request.set_index(manifest.index());
+    first_error =
+        LocateError(CreateAppendRequest(kind, std::move(request), manifest, pending).status(),
+                    input, first_row);
+    AddStrings(input.attribute_names(), rows, manifest);
   }
   input.SeekToStart();
   RETURN_IF_ERROR(id_range.CheckFitsOneType());

@@ -4,13 +4,13 @@
 #include <absl/status/status.h>
 
 #include "dataset/write_input.h"
-#include "flashvec/internal/manifest.pb.h"
+#include "flashvec/internal/schema_service.pb.h"
 #include "flashvec/internal/write_log.pb.h"
 
 namespace flashvec {
 
 // Applies the validation of a node with `schema` to each call, and refuses an id that two calls
 // share. Reads `input` from its start, and returns it there.
-absl::Status ValidateWriteInput(pb::WriteKind kind, pb::VersionManifest schema, WriteInput& input);
+absl::Status ValidateWriteInput(pb::WriteKind kind, pb::IndexSchema schema, WriteInput& input);
 
 }  // namespace flashvec

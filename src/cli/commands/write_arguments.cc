@@ -1,10 +1,11 @@
 #include "cli/commands/write_arguments.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/str_split.h>
 
 #include "dataset/file_order.h"
-#include "index/attributes/attribute_dictionary.h"
 #include "util/status_macros.h"
+#include "writelog/write_record.h"
 
 namespace flashvec {
 namespace {
@@ -45,48 +46,27 @@ void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments) {
   command.add_flag("--allow-table-files", arguments.selection.allows_table_files, "As in build");
 }
 
-absl::StatusOr<pb::VersionManifest> ReadWriteSchema(const ClusterConnection& cluster,
-                                                    const std::string& index,
-                                                    const std::string& model_tag) {
-  absl::StatusOr<pb::VersionManifest> schema =
-      cluster.ReadSchema({.index = index, .model_tag = model_tag});
-  if (!schema.ok() && (model_tag.empty() || !absl::IsFailedPrecondition(schema.status()))) {
-    return schema;
-  }
-  ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster.GetIndex(index));
-  const v1::VersionInfo* latest = nullptr;
-  const auto get_rank = [](const v1::VersionInfo& version) {
-    return std::pair(version.summary().input_version(),
-                     version.state() == v1::VERSION_STATE_SERVING);
-  };
-  for (const v1::VersionInfo& version : info.versions()) {
-    if (version.summary().model_tag() != (schema.ok() ? schema->model_tag() : model_tag)) continue;
-    if (latest == nullptr || get_rank(version) > get_rank(*latest)) latest = &version;
-  }
-  if (latest == nullptr || latest->state() == v1::VERSION_STATE_SERVING) return schema;
-  absl::StatusOr<pb::VersionManifest> pending_schema =
-      cluster.ReadSchema({.index = index, .version = latest->version()});
-  if (!schema.ok()) return pending_schema;
-  // A damaged version that is not served must not stop the writes.
-  if (!pending_schema.ok()) return schema;
-  auto& columns = *schema->mutable_codec()->mutable_attributes();
-  for (const pb::AttributeColumn& column : pending_schema->codec().attributes()) {
-    if (std::ranges::count(columns, column.name(), &pb::AttributeColumn::name) > 0) continue;
-    *columns.Add() = column;
-  }
-  return schema;
-}
-
 absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
                                                     const WriteInputArguments& arguments,
-                                                    const pb::VersionManifest& schema) {
+                                                    const pb::IndexSchema& schema) {
+  const pb::VersionManifest& manifest = schema.manifest();
   WriteInputOptions options{.id_column = arguments.id_column,
                             .embedding_column = arguments.embedding_column,
-                            .index_columns = GetIndexColumns(schema),
-                            .metric = schema.metric(),
-                            .dimension = schema.dimension()};
-  for (const pb::AttributeColumn& column : schema.codec().attributes()) {
-    options.attributes.push_back({column.name(), std::string(GetTypeName(GetColumnType(column)))});
+                            .index_columns = GetIndexColumns(manifest),
+                            .metric = manifest.metric(),
+                            .dimension = manifest.dimension()};
+  const WriteSchema served = GetWriteSchema(manifest);
+  for (const auto& [name, type_name] : served.attributes) {
+    options.attributes.push_back({name, type_name});
+  }
+  const v1::VersionSummary& pending = schema.pending();
+  for (const v1::AttributeSchema& attribute : pending.attributes()) {
+    if (absl::c_contains(options.index_columns.attribute_names, attribute.name())) continue;
+    options.attributes.push_back({attribute.name(), attribute.type()});
+  }
+  if (schema.is_tag_pending()) {
+    options.metric = pending.metric();
+    options.dimension = pending.dimension() != 0 ? pending.dimension() : kAnyDimension;
   }
   if (arguments.attribute_columns) {
     options.attribute_columns.emplace() =

@@ -32,17 +32,10 @@ struct WriteInputArguments {
 // Adds an option for each field but `embedding_column`.
 void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments);
 
-// As ClusterConnection::ReadSchema, with what the nodes also accept for a stored version of the
-// tag; see PendingSchemas.
-absl::StatusOr<pb::VersionManifest> ReadWriteSchema(const ClusterConnection& cluster,
-                                                    const std::string& index,
-                                                    const std::string& model_tag);
-
-// Lists the files, which are to be read with their vectors and the result `schema` of
-// ClusterConnection::ReadSchema.
+// Lists the files, which are to be read with their vectors and with `schema`.
 absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
                                                     const WriteInputArguments& arguments,
-                                                    const pb::VersionManifest& schema);
+                                                    const pb::IndexSchema& schema);
 
 absl::StatusOr<std::unique_ptr<Client>> CreateWriteClient(const ClusterConnection& cluster);
 

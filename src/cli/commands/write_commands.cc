@@ -212,8 +212,8 @@ template <WriteOperation kOperation>
 absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
                                            const WriteArguments& arguments) {
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  ASSIGN_OR_RETURN(pb::VersionManifest schema,
-                   ReadWriteSchema(cluster, arguments.index, arguments.model_tag));
+  ASSIGN_OR_RETURN(pb::IndexSchema schema,
+                   cluster.ReadSchema(arguments.index, arguments.model_tag));
   ASSIGN_OR_RETURN(WriteInputOptions options,
                    ResolveWriteInput(cluster.config(), arguments.input, schema));
   if (kOperation == WriteOperation::kUpdate) options.dimension = 0;
