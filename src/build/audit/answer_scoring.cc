@@ -2,14 +2,14 @@
 
 #include <algorithm>
 #include <limits>
-#include <map>
 #include <utility>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/audit/audit_tasks.h"
-#include "build/audit/row_history.h"
+#include "build/audit/row_changes.h"
 #include "build/planning/build_layout.h"
 #include "build/stages/snapshot.h"
 #include "build/task/stored_rows.h"
@@ -25,7 +25,7 @@
 namespace flashvec {
 namespace {
 
-// Every task parses all answers and the denylist.
+// Every task parses all answers, all changes and the denylist.
 constexpr uint64_t kMinTaskRowCount = 250'000;
 
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
@@ -48,48 +48,60 @@ pb::AnswerSample PrepareAnswers(const pb::AnswerSample& sample) {
   return prepared;
 }
 
-// Adds the writes that `answers` have seen to it. Returns the number of upserted rows by revision.
-absl::StatusOr<std::map<uint64_t, uint64_t>> AddChanges(const pb::VersionManifest& manifest,
-                                                        ObjectStore& store,
-                                                        pb::AnswerSample& answers) {
+// Adds the writes that `answers` have seen to it, and to `parts` the tasks for their upserted rows.
+absl::Status AddChanges(const pb::VersionManifest& manifest, ObjectStore& store,
+                        const std::string& object_prefix, pb::AnswerSample& answers,
+                        std::vector<pb::TaskInput>& parts) {
   uint64_t last_revision = manifest.base_revision();
   for (const pb::SampledAnswer& answer : answers.answers()) {
     last_revision = std::max(last_revision, answer.revision());
   }
   const WriteSchema schema = GetWriteSchema(manifest);
-  std::map<uint64_t, uint64_t> upsert_counts;
+  ChangeWriter changes(store, absl::StrCat(object_prefix, "/plan/changes-"), answers);
+  uint64_t part_row_count = kMinTaskRowCount;
   const auto add_record = [&](const pb::WriteRecord& record) {
     const ProjectedWrite write = ProjectRecord(record, schema);
-    if (!write.ids.empty()) *answers.add_changes() = DescribeChanges(write);
-    if (write.kind == pb::WRITE_KIND_UPSERT) upsert_counts[write.revision] = write.ids.size();
-    return absl::OkStatus();
+    if (write.kind == pb::WRITE_KIND_UPSERT) {
+      if (part_row_count >= kMinTaskRowCount) {
+        parts.emplace_back().mutable_spec()->set_input_revision(write.revision - 1);
+        part_row_count = 0;
+      }
+      parts.back().mutable_spec()->set_base_revision(write.revision);
+      part_row_count += write.ids.size();
+    }
+    return changes.AddWrite(write);
   };
-  RETURN_IF_ERROR(
-      ReadLogRecords(store, manifest.index(), manifest.base_revision(), last_revision, add_record));
-  return upsert_counts;
+  return ReadLogRecords(store, manifest.index(), manifest.base_revision(), last_revision,
+                        add_record);
 }
 
 // Returns for each task the fields that select its rows.
-std::vector<pb::TaskInput> DivideRows(const pb::Snapshot& snapshot, const pb::AnswerSample& answers,
-                                      const std::map<uint64_t, uint64_t>& upsert_counts) {
-  // Every task also indexes all changes.
-  uint64_t min_row_count = kMinTaskRowCount;
-  for (const pb::RowChanges& changes : answers.changes()) min_row_count += changes.ids_size();
-  min_row_count = std::max(min_row_count, GetInputTaskRowCount(snapshot.vector_count()));
+std::vector<pb::TaskInput> DivideRows(const pb::Snapshot& snapshot) {
+  const uint64_t min_row_count =
+      std::max(kMinTaskRowCount, GetInputTaskRowCount(snapshot.vector_count()));
   std::vector<pb::TaskInput> parts;
   for (pb::Snapshot& part : SplitSnapshot(snapshot, min_row_count)) {
     *parts.emplace_back().mutable_snapshot() = std::move(part);
   }
-  uint64_t part_row_count = min_row_count;
-  for (const auto& [revision, row_count] : upsert_counts) {
-    if (part_row_count >= min_row_count) {
-      parts.emplace_back().mutable_spec()->set_input_revision(revision - 1);
-      part_row_count = 0;
-    }
-    parts.back().mutable_spec()->set_base_revision(revision);
-    part_row_count += row_count;
-  }
   return parts;
+}
+
+// Returns by id the first upsert or delete of each of `neighbors` that has one.
+absl::StatusOr<absl::flat_hash_map<uint64_t, uint64_t>> FindFirstWrites(
+    ObjectStore& store, const pb::AnswerSample& answers, const GroundTruth& neighbors) {
+  absl::flat_hash_map<uint64_t, uint64_t> revisions;
+  if (answers.changes().empty() && answers.change_objects().empty()) return revisions;
+  absl::flat_hash_set<uint64_t> ids;
+  for (const auto& answer_neighbors : neighbors) {
+    for (const ExactNeighbor& neighbor : answer_neighbors) ids.insert(neighbor.id);
+  }
+  RETURN_IF_ERROR(ReadChanges(store, answers, [&](const pb::RowChanges& changes) {
+    for (const uint64_t id : changes.ids()) {
+      if (changes.removes_rows() && ids.contains(id)) revisions.try_emplace(id, changes.revision());
+    }
+    return absl::OkStatus();
+  }));
+  return revisions;
 }
 
 AnswerScore ScoreAnswer(const pb::SampledAnswer& answer, std::span<const ExactNeighbor> neighbors,
@@ -139,8 +151,8 @@ absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest&
 
   pb::AnswerSample answers = PrepareAnswers(sample);
   *answers.mutable_attributes() = manifest.codec().attributes();
-  ASSIGN_OR_RETURN(const auto upsert_counts, AddChanges(manifest, store, answers));
-  const std::vector<pb::TaskInput> parts = DivideRows(snapshot, answers, upsert_counts);
+  std::vector<pb::TaskInput> parts = DivideRows(snapshot);
+  RETURN_IF_ERROR(AddChanges(manifest, store, object_prefix, answers, parts));
   MergedRows merged_rows;
   const auto find_neighbors = [&](pb::TaskKind kind,
                                   const std::string& name) -> absl::StatusOr<GroundTruth> {
@@ -171,13 +183,8 @@ absl::StatusOr<std::vector<AnswerScore>> ScoreAnswers(const pb::VersionManifest&
 
   ASSIGN_OR_RETURN(GroundTruth exact_neighbors,
                    find_neighbors(pb::TASK_SEARCH_EXACTLY, "search-exactly"));
-  absl::flat_hash_map<uint64_t, uint64_t> first_write_revisions;
-  for (const pb::RowChanges& changes : answers.changes()) {
-    if (!changes.removes_rows()) continue;
-    for (const uint64_t id : changes.ids()) {
-      first_write_revisions.try_emplace(id, changes.revision());
-    }
-  }
+  ASSIGN_OR_RETURN(const auto first_write_revisions,
+                   FindFirstWrites(store, answers, exact_neighbors));
   std::vector<AnswerScore> scores(sample.answers().size());
   for (int index = 0; index < sample.answers().size(); ++index) {
     const pb::SampledAnswer& answer = sample.answers(index);

@@ -11,6 +11,7 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include "build/audit/row_history.h"
@@ -213,6 +214,23 @@ absl::Status ReadRows(const TaskContext& context, const pb::AnswerSample& sample
                       add_batch);
 }
 
+// If there are many changes, it reads the task's rows once more, to keep only those of their ids.
+absl::StatusOr<RowHistory> ReadHistoryOfTask(const TaskContext& context,
+                                             const pb::AnswerSample& sample) {
+  if (sample.change_objects().empty()) {
+    return RowHistory::Read(context.store(), sample, [](uint64_t) { return true; });
+  }
+  absl::flat_hash_set<uint64_t> ids;
+  const auto add_batch = [&](const InputBatch& batch) {
+    ids.insert(batch.ids.begin(), batch.ids.end());
+  };
+  const auto add_states = [&](const RowStates& rows) {
+    for (const RowState& state : rows.states) ids.insert(state.id);
+  };
+  RETURN_IF_ERROR(ReadRows(context, sample, RowHistory(sample), add_batch, add_states));
+  return RowHistory::Read(context.store(), sample, [&](uint64_t id) { return ids.contains(id); });
+}
+
 // The sampled answers that have one filter.
 struct AnswerGroup {
   CodeFilter filter;
@@ -300,7 +318,9 @@ absl::Status RunMeasureAnswersTask(TaskContext& context) {
       collector.AddNeighbor(answer, {distance, state.id});
     }
   };
-  const RowHistory history(sample);
+  ASSIGN_OR_RETURN(const RowHistory history,
+                   RowHistory::Read(context.store(), sample,
+                                    [&](uint64_t id) { return answers_by_id.contains(id); }));
   const auto measure_unchanged = [&](const InputBatch& batch) {
     for (size_t row = 0; row < batch.ids.size(); ++row) {
       if (history.HasChanges(batch.ids[row])) continue;
@@ -321,7 +341,7 @@ absl::Status RunSearchExactlyTask(TaskContext& context) {
   RETURN_IF_ERROR(ReadMessage(context.store(), context.input().answers(), sample));
   ASSIGN_OR_RETURN(const Denylist denylist,
                    Denylist::Read(context.store(), context.spec().denylist()));
-  const RowHistory history(sample);
+  ASSIGN_OR_RETURN(const RowHistory history, ReadHistoryOfTask(context, sample));
   const auto is_skipped = [&](uint64_t id) {
     return denylist.Contains(id) || history.HasChanges(id);
   };

@@ -1,43 +1,80 @@
 #include "build/audit/row_history.h"
 
 #include <algorithm>
+#include <string_view>
 #include <utility>
 
-#include "index/attributes/attribute_tuple.h"
+#include <absl/strings/str_cat.h>
+
+#include "build/audit/row_changes.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
 
-pb::RowChanges DescribeChanges(const ProjectedWrite& write) {
-  pb::RowChanges changes;
-  changes.set_revision(write.revision);
-  changes.mutable_ids()->Assign(write.ids.begin(), write.ids.end());
-  changes.set_removes_rows(write.kind != pb::WRITE_KIND_UPDATE);
-  if (changes.removes_rows()) return changes;
-  changes.mutable_columns()->Assign(write.columns.begin(), write.columns.end());
-  changes.set_tuples(write.tuples);
-  return changes;
-}
+// Half of the default memory of a worker thread.
+constexpr size_t kMaxBytes = size_t{1} << 30;
 
-RowHistory::RowHistory(const pb::AnswerSample& sample) : column_count_(sample.attributes_size()) {
+}  // namespace
+
+RowHistory::RowHistory(const pb::AnswerSample& sample) {
   for (const pb::SampledAnswer& answer : sample.answers()) {
     answer_revisions_.push_back(answer.revision());
   }
   std::ranges::sort(answer_revisions_);
-  for (const pb::RowChanges& write : sample.changes()) {
+}
+
+absl::StatusOr<RowHistory> RowHistory::Read(ObjectStore& store, const pb::AnswerSample& sample,
+                                            absl::FunctionRef<bool(uint64_t)> is_needed) {
+  RowHistory history(sample);
+  const auto add_write = [&](const pb::RowChanges& write) {
+    uint32_t column_mask = 0;
+    for (const uint32_t column : write.columns()) column_mask |= 1U << column;
     std::string_view keys = write.tuples();
     for (const uint64_t id : write.ids()) {
-      changes_by_id_[id].push_back({&write, keys});
-      for (int column = 0; column < write.columns_size(); ++column) ConsumeKey(keys);
+      std::string tuple;
+      if (column_mask != 0) tuple = ConsumeSetKeys(column_mask, sample.attributes_size(), keys);
+      if (!is_needed(id)) continue;
+      history.AddChange(id,
+                        {write.revision(), write.removes_rows(), column_mask, std::move(tuple)});
     }
+    if (history.byte_count_ <= kMaxBytes) return absl::OkStatus();
+    return absl::ResourceExhaustedError(
+        absl::StrCat("the states in which the sampled answers saw the rows of one task exceed ",
+                     kMaxBytes >> 20, " MiB"));
+  };
+  RETURN_IF_ERROR(ReadChanges(store, sample, add_write));
+  return history;
+}
+
+bool RowHistory::IsObserved(uint64_t first_revision, uint64_t end_revision) const {
+  const auto revision = std::ranges::lower_bound(answer_revisions_, first_revision);
+  return revision != answer_revisions_.end() && *revision < end_revision;
+}
+
+void RowHistory::AddChange(uint64_t id, Change change) {
+  auto& changes = changes_by_id_[id];
+  // An update after a removal belongs to the row of that upsert, and so stays separate.
+  while (!changes.empty() && !IsObserved(changes.back().revision, change.revision) &&
+         (change.removes_row || !changes.back().removes_row)) {
+    if (!change.removes_row) {
+      RowChange merged = changes.back().Decode();
+      ApplyChange(change.Decode(), merged);
+      change.column_mask = merged.column_mask;
+      change.tuple = std::move(merged.tuple);
+    }
+    byte_count_ -= sizeof(Change) + changes.back().tuple.size();
+    changes.pop_back();
   }
+  byte_count_ += sizeof(Change) + change.tuple.size();
+  changes.push_back(std::move(change));
 }
 
 void RowHistory::AppendStates(RowState state, std::span<const float> vector,
                               RowStates& rows) const {
   const auto append_state = [&](uint64_t end_revision) {
     state.end_revision = end_revision;
-    const auto revision = std::ranges::lower_bound(answer_revisions_, state.first_revision);
-    if (revision == answer_revisions_.end() || !state.IsLiveAt(*revision)) return;
+    if (!IsObserved(state.first_revision, end_revision)) return;
     rows.vectors.AppendRow(vector);
     rows.states.push_back(state);
   };
@@ -45,27 +82,17 @@ void RowHistory::AppendStates(RowState state, std::span<const float> vector,
   if (const auto entry = changes_by_id_.find(state.id); entry != changes_by_id_.end()) {
     changes = entry->second;
   }
-  const auto first_change = std::ranges::partition_point(changes, [&](const Change& change) {
-    return change.write->revision() <= state.first_revision;
-  });
+  const auto first_change =
+      std::ranges::upper_bound(changes, state.first_revision, {}, &Change::revision);
   for (const Change& change : std::span(first_change, changes.end())) {
-    append_state(change.write->revision());
+    append_state(change.revision);
     RowChange row{.kind = pb::WRITE_KIND_UPSERT, .tuple = std::move(state.attribute_tuple)};
-    ApplyChange(DecodeChange(change), row);
+    ApplyChange(change.Decode(), row);
     if (row.kind != pb::WRITE_KIND_UPSERT) return;
-    state.first_revision = change.write->revision();
+    state.first_revision = change.revision;
     state.attribute_tuple = std::move(row.tuple);
   }
   append_state(UINT64_MAX);
-}
-
-RowChange RowHistory::DecodeChange(const Change& change) const {
-  // An upsert ends the earlier row. Its own row begins with another RowState.
-  RowChange result{change.write->removes_rows() ? pb::WRITE_KIND_DELETE : pb::WRITE_KIND_UPDATE};
-  for (const uint32_t column : change.write->columns()) result.column_mask |= 1U << column;
-  std::string_view keys = change.keys;
-  result.tuple = ConsumeSetKeys(result.column_mask, column_count_, keys);
-  return result;
 }
 
 }  // namespace flashvec

@@ -5,19 +5,19 @@
 #include <cstdint>
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
 
 #include "dataset/vector_reader.h"
 #include "flashvec/internal/audit_service.pb.h"
+#include "storage/objects/object_store.h"
 #include "writelog/row_change.h"
 
 namespace flashvec {
-
-pb::RowChanges DescribeChanges(const ProjectedWrite& write);
 
 // A row as it was from `first_revision` until just before `end_revision`.
 struct RowState {
@@ -39,8 +39,13 @@ struct RowStates {
 
 class RowHistory {
  public:
-  // `sample` must outlive the history.
+  // Has no changes.
   explicit RowHistory(const pb::AnswerSample& sample);
+
+  // Keeps only the changes of the ids that satisfy `is_needed`, and at most two of those for each
+  // id between two answers. Returns the errors of `store`, or RESOURCE_EXHAUSTED above 1 GiB.
+  static absl::StatusOr<RowHistory> Read(ObjectStore& store, const pb::AnswerSample& sample,
+                                         absl::FunctionRef<bool(uint64_t)> is_needed);
 
   bool HasChanges(uint64_t id) const { return changes_by_id_.contains(id); }
 
@@ -49,14 +54,23 @@ class RowHistory {
 
  private:
   struct Change {
-    const pb::RowChanges* write = nullptr;
-    // Begins with the row's keys in `write`.
-    std::string_view keys;
+    // An upsert ends the earlier row like a delete. Its own row begins with another RowState.
+    RowChange Decode() const {
+      return {removes_row ? pb::WRITE_KIND_DELETE : pb::WRITE_KIND_UPDATE, column_mask, tuple};
+    }
+
+    uint64_t revision = 0;
+    bool removes_row = false;
+    // See RowChange.
+    uint32_t column_mask = 0;
+    std::string tuple;
   };
 
-  RowChange DecodeChange(const Change& change) const;
+  // Whether an answer has a revision from `first_revision` until just before `end_revision`.
+  bool IsObserved(uint64_t first_revision, uint64_t end_revision) const;
+  void AddChange(uint64_t id, Change change);
 
-  const uint32_t column_count_;
+  size_t byte_count_ = 0;
   // Ascending.
   std::vector<uint64_t> answer_revisions_;
   absl::flat_hash_map<uint64_t, absl::InlinedVector<Change, 1>> changes_by_id_;
