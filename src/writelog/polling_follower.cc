@@ -23,6 +23,7 @@ constexpr Duration kMaxObservationAge = std::chrono::seconds(3);
 // starts at that of upserts.
 constexpr double kSpeedWindowBytes = 4 << 20;
 constexpr double kInitialSecondsPerByte = 20e-9;
+// Of one log, and of all logs if only subscriptions that are catching up need the segments.
 constexpr size_t kMaxReceivedBytes = size_t{128} << 20;
 constexpr uint64_t kMaxAppliedRowCount = 10'000;
 constexpr size_t kStoreThreadCount = 16;
@@ -231,6 +232,7 @@ void PollingFollower::MaintainLogs() {
 void PollingFollower::UpdateLog(Log& log) {
   const LeaseTime now = GetLeaseTime();
   uint64_t min_applied_revision = UINT64_MAX;
+  uint64_t min_current_revision = UINT64_MAX;
   for (const std::shared_ptr<Subscription>& subscription : log.subscriptions) {
     const uint64_t revision = subscription->applied_revision;
     min_applied_revision = std::min(min_applied_revision, revision);
@@ -247,11 +249,16 @@ void PollingFollower::UpdateLog(Log& log) {
     if (std::exchange(subscription->is_catching_up, is_catching_up) != is_catching_up) {
       reporter_.NotifyProgress();
     }
+    if (!is_catching_up) min_current_revision = std::min(min_current_revision, revision);
     StartDelivery(subscription);
   }
-  while (!log.segments.empty() && (log.segments.begin()->first <= min_applied_revision ||
-                                   log.segment_bytes > kMaxReceivedBytes)) {
-    log.segment_bytes -= log.segments.begin()->second.byte_count;
+  while (!log.segments.empty()) {
+    const auto& [last_revision, segment] = *log.segments.begin();
+    const size_t byte_count =
+        last_revision <= min_current_revision ? received_bytes_ : log.segment_bytes;
+    if (last_revision > min_applied_revision && byte_count <= kMaxReceivedBytes) break;
+    log.segment_bytes -= segment.byte_count;
+    received_bytes_ -= segment.byte_count;
     log.segments.erase(log.segments.begin());
   }
   if (log.head_revision > log.leader_revision) changed_logs_.insert(&log);
@@ -357,7 +364,7 @@ void PollingFollower::ApplySegments(Subscription& subscription,
   if (absl::IsAborted(status)) {
     // The next subscription must not apply lost segments either.
     subscription.log.segments.clear();
-    subscription.log.segment_bytes = 0;
+    received_bytes_ -= std::exchange(subscription.log.segment_bytes, 0);
   }
   if (!status.ok()) subscription.retry_time = Clock::now() + kReadRetryDelay;
   if (std::exchange(subscription.error, status).code() != status.code()) {
@@ -419,6 +426,7 @@ void PollingFollower::AcceptResponse(const pb::PollLogsResponse& response, bool 
       received = {std::make_shared<Segment>(*std::move(segment)), update.segment().size(),
                   log.received_row_count};
       log.segment_bytes += received.byte_count;
+      received_bytes_ += received.byte_count;
       log.received_row_count += CountRows(*received.segment);
     }
     UpdateLog(log);

@@ -113,6 +113,8 @@ class PollingFollower final : public LogFollower {
   std::mutex mutex_;
   SteadyConditionVariable log_added_;
   std::map<std::string, Log> logs_;
+  // The sum of their `segment_bytes`.
+  size_t received_bytes_ = 0;
   // Those that may have something to report.
   std::set<Log*> changed_logs_;
   // Every verified `leader_revision` has the writes that were acknowledged before this time.

@@ -122,6 +122,8 @@ Settings BindControllerSettings(Config& config) {
        BindNumber(controller.compaction.max_changed_share, 0.0001, 100)},
       {"controller.compaction_min_changed_rows",
        BindInteger(controller.compaction.min_changed_row_count, 1, 1'000'000'000)},
+      {"controller.min_upsert_limit_rows",
+       BindInteger(controller.compaction.min_upsert_limit_row_count, 1, 1'000'000'000'000)},
       {"controller.write_retention_s", BindSeconds(fleet.write_retention, 0)},
       {"controller.stored_version_write_retention_s",
        BindSeconds(fleet.stored_version_write_retention, 0)},

@@ -117,7 +117,8 @@ void AddDriveMetrics(const v1::DriveStats& drive, const Labels& labels, MetricSe
 }
 
 void AddWriteMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
-  metrics.AddValue("write_memory_bytes", "RAM of the writes that await compaction.",
+  metrics.AddValue("write_memory_bytes",
+                   "Used or reserved RAM of the writes that await compaction.",
                    stats.write_memory_bytes());
   metrics.AddValue("write_memory_budget_bytes", "At this RAM, further writes are refused.",
                    stats.write_memory_budget_bytes());

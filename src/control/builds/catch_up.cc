@@ -25,6 +25,16 @@ constexpr double kMaxBudgetShare = 1.0 / 3;
 constexpr int kMaxCompactionCount = 4;
 constexpr double kPollSeconds = 1;
 
+// A node loads a version into the RAM that the loaded ones leave, or into an eighth of its budget.
+double GetLoadLimit(const v1::NodeStats& node, double budget_share) {
+  const auto budget_bytes = static_cast<double>(node.write_memory_budget_bytes());
+  double free_bytes = budget_bytes;
+  for (const v1::VersionWriteStats& writes : node.version_writes()) {
+    free_bytes -= static_cast<double>(writes.memory_bytes());
+  }
+  return std::min(budget_share * budget_bytes, std::max(free_bytes, budget_bytes / 8));
+}
+
 class CatchUp {
  public:
   CatchUp(BuildManager& builds, LiveTraffic& traffic, const v1::PublishRequest& request,
@@ -96,9 +106,10 @@ class CatchUp {
     if (std::ranges::all_of(cluster.nodes(), is_down)) return false;
     const std::vector<v1::NodeStats> nodes = traffic_.FetchNodeStats(cluster);
     if (nodes.empty()) return absl::UnavailableError("no node has reported node.write_memory_mb");
-    const uint64_t budget_bytes =
-        std::ranges::min_element(nodes, {}, &v1::NodeStats::write_memory_budget_bytes)
-            ->write_memory_budget_bytes();
+    double limit_bytes = HUGE_VAL;
+    for (const v1::NodeStats& node : nodes) {
+      limit_bytes = std::min(limit_bytes, GetLoadLimit(node, budget_share));
+    }
 
     // The upserted rows are spread evenly over the shards.
     ASSIGN_OR_RETURN(const ShardSizes sizes, fleet.ChooseShardSizes(index_.name(), GetModelTag()));
@@ -111,7 +122,7 @@ class CatchUp {
         1.0, std::ceil(replica_count / static_cast<double>(nodes.size())) / record.shards_size());
     absl::StatusOr<bool> is_exceeded =
         ExceedsWriteMemory(builds_.context().store, index_.name(), record.summary(), row_share,
-                           static_cast<uint64_t>(budget_share * static_cast<double>(budget_bytes)));
+                           static_cast<uint64_t>(limit_bytes));
     // A compaction could not read a damaged log either, and the nodes report the damage.
     if (!is_exceeded.ok() && !absl::IsUnavailable(is_exceeded.status())) return false;
     return is_exceeded;

@@ -83,6 +83,11 @@ absl::Status Compactor::PollWrites() {
     candidates.erase(*key);
   }
 
+  // The refusals stay while no node answers.
+  if (!nodes.empty() || indexes.empty()) {
+    logs_.SetCompactionState(DescribeCompactions(options_, candidates, nodes));
+  }
+
   const auto is_running = [](const auto& entry) { return entry.second.build_version != 0; };
   for (const auto& [name, version] : SelectCompactions(options_, candidates, nodes)) {
     if (std::ranges::count_if(attempts_, is_running) >= kMaxRunningCount) break;
@@ -120,9 +125,14 @@ void Compactor::TrackCompactions(const pb::IndexRecord& index, IndexWriteReport&
 
     CompactionCandidate& candidate = candidates[key];
     candidate.vector_count = summary.vector_count();
+    candidate.model_tag = summary.model_tag();
+    candidate.is_serving = FindCurrentVersion(index, summary.model_tag()) == version;
+    if (build != builds.end()) {
+      candidate.result_version = build->info().version();
+      candidate.result_base_revision = build->base_revision();
+    }
     candidate.is_canary = index.tags().at(summary.model_tag()).canary_version() == version;
-    candidate.is_expendable =
-        attempts.has_failed && FindCurrentVersion(index, summary.model_tag()) != version;
+    candidate.is_expendable = attempts.has_failed && !candidate.is_serving;
     candidate.expired_revision_count =
         std::max(index.expired_revision(), summary.base_revision()) - summary.base_revision();
     if (attempts.build_version != 0) {

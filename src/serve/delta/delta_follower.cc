@@ -1,6 +1,7 @@
 #include "serve/delta/delta_follower.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "util/status_macros.h"
@@ -8,12 +9,14 @@
 namespace flashvec {
 
 DeltaFollower::DeltaFollower(LogFollower& log, const DeltaAssignment& assignment,
-                             Callbacks callbacks)
+                             Callbacks callbacks, std::shared_ptr<DeltaFollower> target)
     : schema_(GetWriteSchema(*assignment.manifest)),
-      local_shards_(assignment.local_shards),
+      shard_count_(assignment.manifest->shards_size()),
       callbacks_(std::move(callbacks)),
-      delta_(*assignment.codec, assignment.manifest->base_revision(),
-             assignment.manifest->shards_size(), local_shards_, assignment.empty_shards),
+      target_(std::move(target)),
+      local_shards_(assignment.local_shards),
+      delta_(*assignment.codec, assignment.manifest->base_revision(), shard_count_, local_shards_,
+             assignment.empty_shards, /*has_only_shard_rows=*/target_ != nullptr),
       subscription_(log.Subscribe({.index = assignment.manifest->index(),
                                    .after_revision = assignment.manifest->base_revision(),
                                    .current_time = assignment.current_time,
@@ -28,17 +31,85 @@ DeltaFollower::~DeltaFollower() {
   ReportMemory(0);
 }
 
+std::vector<uint32_t> DeltaFollower::local_shards() const {
+  const std::lock_guard lock(mutex_);
+  return local_shards_;
+}
+
+void DeltaFollower::RetainShards(std::span<const uint32_t> shards) {
+  const auto is_removed = [&](uint32_t shard) {
+    return !std::ranges::binary_search(shards, shard);
+  };
+  const std::lock_guard lock(mutex_);
+  if (std::erase_if(local_shards_, is_removed) > 0) has_removed_shards_ = true;
+}
+
+void DeltaFollower::UpdateShards() {
+  // A running apply does the same.
+  if (std::unique_lock writer_lock(writer_mutex_, std::try_to_lock); writer_lock) {
+    FinishChange(std::move(writer_lock));
+  }
+}
+
+bool DeltaFollower::TryMoveShards() {
+  if (target_ == nullptr || has_moved_shards_) return has_moved_shards_;
+  // Both receive the same records, and this is tried before each, so it never passes the target.
+  if (target_->delta_.GetSnapshot()->revision > delta_.revision()) return false;
+  const std::lock_guard writer_lock(target_->writer_mutex_);
+  if (target_->delta_.revision() != delta_.revision()) return false;
+  target_->delta_.AdoptShards(delta_);
+  const std::scoped_lock lock(mutex_, target_->mutex_);
+  std::vector<uint32_t> shards;
+  std::ranges::set_union(target_->local_shards_, local_shards_, std::back_inserter(shards));
+  target_->local_shards_ = std::move(shards);
+  local_shards_.clear();
+  return has_moved_shards_ = true;
+}
+
+void DeltaFollower::FinishChange(std::unique_lock<std::mutex> writer_lock) {
+  if (has_removed_shards_.exchange(false)) delta_.RetainShards(local_shards());
+  const bool has_moved_shards = TryMoveShards();
+  writer_lock.unlock();
+  RefreshMemoryBytes();
+  if (!has_moved_shards) return;
+  target_->RefreshMemoryBytes();
+  callbacks_.on_state_change();
+}
+
 void DeltaFollower::ApplyRecords(std::span<const pb::WriteRecord* const> records) {
+  std::unique_lock writer_lock(writer_mutex_);
   for (const pb::WriteRecord* record : records) {
     if (is_stopped_) return;
-    delta_.ApplyWrite(ProjectRecord(*record, schema_), Clock::now());
+    if (TryMoveShards()) break;
+    ProjectedWrite write = ProjectRecord(*record, schema_);
+    const WriteCost cost = EstimateWriteCost(*record, /*ignores_vectors=*/write.vectors.empty());
+    delta_.ApplyWrite(std::move(write), Clock::now());
+    const std::lock_guard lock(mutex_);
+    costs_.AddWrite(record->revision(), cost);
   }
   // The subscription still describes the previous snapshot.
   const LogSubscription* subscription = published_subscription_;
   const bool was_fresh =
       subscription != nullptr && subscription->HasCaughtUp() && subscription->CheckFreshness().ok();
   delta_.Publish(was_fresh ? Clock::now() : TimePoint::min());
-  RefreshMemoryBytes();
+  FinishChange(std::move(writer_lock));
+}
+
+double DeltaFollower::GetRowShare() const {
+  const std::lock_guard lock(mutex_);
+  return static_cast<double>(local_shards_.size()) / shard_count_;
+}
+
+uint64_t DeltaFollower::EstimateMemoryBytes(uint64_t base_revision, double row_share,
+                                            double delta_count) const {
+  const auto memory_bytes = static_cast<double>(delta_.GetSnapshot()->memory_bytes);
+  const double own_row_share = GetRowShare();
+  const std::lock_guard lock(mutex_);
+  const double own_cost = costs_.GetCostAfter(0).GetBytes(own_row_share);
+  const double cost = costs_.GetCostAfter(base_revision).GetBytes(row_share, delta_count);
+  // The fixed size of a small delta says nothing about that of further rows.
+  const double ratio = memory_bytes / std::max(own_cost, 1.0);
+  return static_cast<uint64_t>(cost * (cost > own_cost ? std::min(ratio, 1.0) : ratio));
 }
 
 void DeltaFollower::RefreshMemoryBytes() {
@@ -64,7 +135,7 @@ v1::VersionWriteStats DeltaFollower::GetStats() const {
   stats.set_applied_revision(snapshot->revision);
   stats.set_head_revision(std::max(snapshot->revision, subscription_->GetHeadRevision()));
   stats.set_is_stale(!subscription_->CheckFreshness().ok());
-  stats.set_memory_bytes(GetMemoryBytes());
+  stats.set_memory_bytes(GetMemoryBytes() + pending_bytes_);
   stats.set_written_row_count(snapshot->written_count);
   stats.set_applied_call_count(subscription_->GetAppliedRecordCount());
   uint64_t updated_count = 0;

@@ -1,7 +1,12 @@
 // Keeps a delta for each loaded version of an index with writes, within the node's memory budget.
+//
+// Queries come first, then what is being loaded, and writes last: a served version always loads,
+// anything else only while it fits, and writes are refused once the used and the reserved RAM
+// approach the budget. See docs/internals/write-log.md.
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -19,27 +24,32 @@
 namespace flashvec {
 
 struct DeltaStatus {
-  // Null until it has caught up with the log. After a change of the assignment, it has the previous
-  // shards until its replacement has caught up.
+  // Null until it has caught up with the log. It lacks newly assigned shards until those have.
   std::shared_ptr<const DeltaFollower> follower;
   // Why it does not catch up.
   absl::Status error;
 };
 
 // Thread-safe.
-class DeltaLoader {
+class DeltaLoader final : public WriteMemoryBudget {
  public:
+  // For how long a version that does not fit waits for a compaction to free RAM, before it fails.
+  static constexpr Duration kMemoryTimeout = std::chrono::seconds(15);
+
   // `log` may be null while nothing is assigned. It must outlive the loader, and the loader its
   // followers. `on_change` must not block, and is called when AssignDeltas would return something
   // else.
   DeltaLoader(LogFollower* log, uint64_t memory_limit_bytes, std::function<void()> on_change);
-  ~DeltaLoader();
+  ~DeltaLoader() override;
 
   // Replaces the assigned deltas, and returns the status of each. Does not wait.
   std::vector<DeltaStatus> AssignDeltas(std::span<const DeltaAssignment> assignments);
 
-  // Includes the deltas that are catching up or being unloaded.
-  uint64_t GetMemoryBytes() const { return memory_bytes_; }
+  // Includes the deltas that are catching up or being unloaded, and the reservations.
+  uint64_t GetMemoryBytes() const { return memory_bytes_ + reserved_bytes_; }
+
+  void AddMemoryLimits(pb::FollowerLoad& load) override;
+  void ReserveMemory(const pb::RunningCompactions& compactions) override;
 
  private:
   // The index, the model tag, the first shard id and the base revision. Versions that
@@ -48,27 +58,53 @@ class DeltaLoader {
 
   struct Entry {
     std::shared_ptr<DeltaFollower> active;
-    // Replaces `active` once it has caught up.
+    // Becomes `active` once it has caught up. If that exists, it replays only the missing shards.
     std::shared_ptr<DeltaFollower> pending;
-    bool is_serving = false;
-    // It alone has exceeded the budget while it was catching up.
-    bool is_too_large = false;
+    // The share of the upserted rows that belongs to the shards of `pending`.
+    double pending_row_share = 0;
+    std::set<uint64_t> versions;
+    // Queries fail until `pending` has caught up, so it is not stopped for lack of RAM.
+    bool is_required = false;
+    // If not 0, `pending` was stopped at this size, and starts again once more than that is free.
+    uint64_t stopped_bytes = 0;
+    TimePoint stop_time;
+    // It no longer reserves RAM.
+    bool has_failed = false;
   };
 
+  struct IndexUsage {
+    // Used and reserved.
+    uint64_t byte_count = 0;
+    uint64_t max_delta_bytes = 0;
+    uint32_t delta_count = 0;
+    double row_share = 0;
+    uint64_t free_bytes = 0;
+  };
+
+  void ReleaseMemory();
+
+  // These require `mutex_`.
   void UpdateEntry(const DeltaAssignment& assignment, Entry& entry);
   void RetireFollower(std::shared_ptr<DeltaFollower>& follower);
-  void ReleaseMemory();
-  bool ExceedsShare(uint64_t index_bytes) const;
-  void EnforceBudget();
+  // Returns the active follower of the tag that has the most writes after `base_revision`, or null.
+  const DeltaFollower* FindLargestDelta(const std::string& index, const std::string& model_tag,
+                                        uint64_t base_revision) const;
+  uint64_t EstimatePendingBytes(const DeltaKey& key, const Entry& entry) const;
+  void StopOrResumeLoading();
+  std::map<std::string, IndexUsage> MeasureUsage();
+  // Returns the usage on which it has based the refusals.
+  std::map<std::string, IndexUsage> EnforceBudget();
 
   LogFollower* const log_;
   const uint64_t memory_limit_bytes_;
   const std::function<void()> on_change_;
   std::atomic<uint64_t> memory_bytes_ = 0;
+  std::atomic<uint64_t> reserved_bytes_ = 0;
 
   std::mutex mutex_;
   std::set<std::string> refused_indexes_;
   std::map<DeltaKey, Entry> entries_;
+  pb::RunningCompactions compactions_;
   // They keep following the log while queries can reach them.
   std::vector<std::shared_ptr<DeltaFollower>> retired_followers_;
   std::optional<PeriodicThread> maintenance_thread_;

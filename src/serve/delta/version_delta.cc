@@ -67,9 +67,10 @@ std::string DeltaSnapshot::EncodeWrittenRow(const Codec& codec, const RowSnapsho
 
 VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_count,
                            std::span<const uint32_t> local_shards,
-                           std::span<const uint32_t> empty_shards)
+                           std::span<const uint32_t> empty_shards, bool has_only_shard_rows)
     : codec_(std::move(codec)),
       shard_count_(shard_count),
+      has_only_shard_rows_(has_only_shard_rows),
       is_shard_empty_(shard_count),
       state_{.revision = base_revision, .has_sharded_rows = std::vector<bool>(shard_count)},
       common_row_room_(shard_count > 1 ? kCommonRowCount : 0),
@@ -91,7 +92,7 @@ VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_c
 
 void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
   state_.revision = write.revision;
-  for (std::string_view tuples = write.tuples; !tuples.empty();) {
+  for (std::string_view tuples = write.tuples; !tuples.empty() && !has_only_shard_rows_;) {
     for (const uint32_t column : write.columns) {
       group_counters_[column].AddWrittenKey(ConsumeKey(tuples));
     }
@@ -116,7 +117,7 @@ void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
 
 void VersionDelta::ApplyUpdate(const ProjectedWrite& write) {
   for (const uint32_t column : write.columns) {
-    if (updates_[column] != nullptr) continue;
+    if (updates_[column] != nullptr || has_only_shard_rows_) continue;
     updates_[column] =
         std::make_unique<ColumnUpdateWriter>(codec_.ToProto().attributes(static_cast<int>(column)));
   }
@@ -124,9 +125,11 @@ void VersionDelta::ApplyUpdate(const ProjectedWrite& write) {
     const uint32_t state = id_states_.table().FindValue(id);
     for (const uint32_t column : write.columns) {
       const std::string_view key = ConsumeKey(tuples);
-      updates_[column]->SetKey(id, key, write.revision, /*is_hidden=*/state != 0);
-      if (state % 2 == 0) continue;
-      common_rows_.UpdateRow(id, column, key, write.revision);
+      if (!has_only_shard_rows_) {
+        updates_[column]->SetKey(id, key, write.revision, /*is_hidden=*/state != 0);
+        if (state % 2 == 0) continue;
+        common_rows_.UpdateRow(id, column, key, write.revision);
+      }
       if (Shard* shard = FindLocalShard(id)) {
         shard->is_changed |= shard->rows.UpdateRow(id, column, key, write.revision);
       }
@@ -157,6 +160,7 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write) {
       shard->is_changed = true;
       rows = &shard->rows;
     }
+    if (has_only_shard_rows_ && rows == &common_rows_) continue;
     const float& largest =
         *std::ranges::max_element(vector, {}, [](float x) { return std::abs(x); });
     const float original_largest = largest;
@@ -168,15 +172,19 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write) {
 }
 
 void VersionDelta::HideId(uint64_t id, bool gets_new_row) {
+  const auto remove_shard_row = [&] {
+    if (Shard* shard = FindLocalShard(id)) {
+      shard->is_changed |= shard->rows.RemoveRow(id, state_.revision);
+    }
+  };
+  if (has_only_shard_rows_) return remove_shard_row();
   uint32_t state = id_states_.table().FindValue(id);
   if (state == 0) state = 2 * ++state_.hidden_count;
   if (state % 2 != 0) {
     --state;
     --state_.written_count;
     common_rows_.RemoveRow(id, state_.revision);
-    if (Shard* shard = FindLocalShard(id)) {
-      shard->is_changed |= shard->rows.RemoveRow(id, state_.revision);
-    }
+    remove_shard_row();
   }
   if (gets_new_row) {
     ++state;
@@ -215,6 +223,31 @@ void VersionDelta::Publish(TimePoint time) {
   if (time == TimePoint::min()) RemoveReplacedEntries(time, mutex_, publications_);
 }
 
+void VersionDelta::AdoptShards(VersionDelta& source) {
+  CHECK_EQ(source.state_.revision, state_.revision);
+  // A shard that is already here has the same rows, and its copy is freed without the locks.
+  std::map<uint32_t, Shard> shards;
+  source.ChangeShards([&] { shards.swap(source.shards_); });
+  ChangeShards([&] { shards_.merge(shards); });
+}
+
+void VersionDelta::RetainShards(std::span<const uint32_t> shards) {
+  std::map<uint32_t, Shard> removed_shards;
+  ChangeShards([&] {
+    removed_shards.swap(shards_);
+    for (const uint32_t number : shards) shards_.insert(removed_shards.extract(number));
+  });
+}
+
+void VersionDelta::ChangeShards(absl::FunctionRef<void()> change) {
+  {
+    const std::lock_guard shards_lock(shards_mutex_);
+    const std::lock_guard lock(mutex_);
+    change();
+  }
+  Publish();
+}
+
 std::shared_ptr<const DeltaSnapshot> VersionDelta::GetSnapshot(TimePoint time,
                                                                uint64_t min_revision) const {
   const std::lock_guard lock(mutex_);
@@ -235,8 +268,8 @@ std::shared_ptr<const DeltaSnapshot> VersionDelta::FindLookupSnapshot(uint64_t r
 }
 
 absl::StatusOr<RowSnapshot> VersionDelta::FindShardRows(uint32_t shard, uint64_t revision) const {
+  const std::lock_guard lock(mutex_);
   if (const auto entry = shards_.find(shard); entry != shards_.end()) {
-    const std::lock_guard lock(mutex_);
     const std::deque<PastRows>& history = entry->second.history;
     const auto next = std::ranges::upper_bound(history, revision, {}, &PastRows::first_revision);
     if (next != history.begin()) return std::prev(next)->rows;
@@ -247,6 +280,7 @@ absl::StatusOr<RowSnapshot> VersionDelta::FindShardRows(uint32_t shard, uint64_t
 
 void VersionDelta::ExpireRevisions(TimePoint now) {
   RemoveReplacedEntries(now - kSnapshotRetention, mutex_, publications_);
+  const std::lock_guard shards_lock(shards_mutex_);
   for (auto& [number, shard] : shards_) {
     RemoveReplacedEntries(now - kShardRowRetention, mutex_, shard.history);
   }

@@ -21,6 +21,7 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "index/attributes/column_updates.h"
@@ -73,7 +74,8 @@ struct DeltaSnapshot {
   size_t memory_bytes = 0;
 };
 
-// One thread at a time may call ApplyWrite and Publish. The other methods are thread-safe.
+// One thread at a time may call the methods from ApplyWrite to revision. The others are
+// thread-safe.
 class VersionDelta {
  public:
   static constexpr uint64_t kCommonRowCount = 16'384;
@@ -81,14 +83,22 @@ class VersionDelta {
   static constexpr Duration kSnapshotRetention = std::chrono::milliseconds(200);
   static constexpr Duration kShardRowRetention = std::chrono::seconds(5);
 
-  // `local_shards` and `empty_shards` are below `shard_count`. The latter have no replica.
+  // `local_shards` and `empty_shards` are below `shard_count`. The latter have no replica. A delta
+  // that `has_only_shard_rows` serves no query, and is only a source for AdoptShards.
   VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_count,
-               std::span<const uint32_t> local_shards, std::span<const uint32_t> empty_shards = {});
+               std::span<const uint32_t> local_shards, std::span<const uint32_t> empty_shards = {},
+               bool has_only_shard_rows = false);
 
   // Revisions ascend. Readers see the write after the next Publish.
   void ApplyWrite(ProjectedWrite write, TimePoint now);
   // The default `time` withdraws all earlier snapshots.
   void Publish(TimePoint time = TimePoint::min());
+  // Both publish. The first takes all shards from `source`, which has applied the same writes. The
+  // second frees the shards that are not among the ascending `shards`.
+  void AdoptShards(VersionDelta& source);
+  void RetainShards(std::span<const uint32_t> shards);
+  // Of the last ApplyWrite.
+  uint64_t revision() const { return state_.revision; }
 
   // Returns the snapshot that was the latest at `time`, or the first later one that reaches
   // `min_revision`, or else the latest.
@@ -128,9 +138,12 @@ class VersionDelta {
   // Removes the row of `id`, whether it is in the lists or written.
   void HideId(uint64_t id, bool gets_new_row);
   Shard* FindLocalShard(uint64_t id);
+  // Calls `change` under both mutexes, and publishes.
+  void ChangeShards(absl::FunctionRef<void()> change);
 
   const Codec codec_;
   const uint32_t shard_count_;
+  const bool has_only_shard_rows_;
   std::vector<bool> is_shard_empty_;
   // Only its scalars are current.
   DeltaSnapshot state_;
@@ -139,7 +152,9 @@ class VersionDelta {
   std::vector<std::unique_ptr<ColumnUpdateWriter>> updates_;
   std::vector<GroupCounter> group_counters_;
   RowIndex common_rows_;
+  // Adding or removing one takes both mutexes, this one first.
   std::map<uint32_t, Shard> shards_;
+  std::mutex shards_mutex_;
 
   // Held only to copy pointers.
   mutable std::mutex mutex_;

@@ -19,6 +19,13 @@ std::vector<uint32_t> ListLocalShards(const VersionData& version, const LoadedSt
   return shards;
 }
 
+bool LacksReplica(const VersionData& version, const LoadedState& state) {
+  return std::ranges::any_of(version.shard_ids(), [&](uint64_t shard_id) {
+    const auto assignment = state.assignments.find(shard_id);
+    return assignment != state.assignments.end() && assignment->second.lacks_replica;
+  });
+}
+
 // No write is acknowledged while any node's lease covers a view without `has_writes`.
 LeaseTime FindLastTimeWithoutWrites(const ServingView& view, const std::string& index_name) {
   const auto index = view.indexes.find(index_name);
@@ -44,6 +51,7 @@ void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView
                            .local_shards = ListLocalShards(version, state),
                            .empty_shards = version.empty_shards(),
                            .is_serving = IsCurrentVersion(*index, version.version()),
+                           .lacks_replica = LacksReplica(version, state),
                            .current_time = FindLastTimeWithoutWrites(previous, index->name())});
   }
   for (size_t i = 0; const auto& [follower, error] : loader.AssignDeltas(assignments)) {
@@ -55,8 +63,9 @@ void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView
       continue;
     }
     state.deltas[checksum] = follower;
+    const std::vector<uint32_t> local_shards = follower->local_shards();
     for (uint32_t shard = 0; const uint64_t shard_id : entry.value->shard_ids()) {
-      const bool has_rows = std::ranges::binary_search(follower->local_shards(), shard++);
+      const bool has_rows = std::ranges::binary_search(local_shards, shard++);
       if (const auto status = state.shards.find(shard_id);
           !has_rows && status != state.shards.end()) {
         status->second.local_shard = nullptr;
