@@ -170,3 +170,28 @@ def test_float_attribute_comes_from_partition_directories(cluster, tmp_path):
     assert "rating" not in str(cluster.build("ratings", tmp_path)["warnings"])
     cluster.run("upsert", "ratings", input=tmp_path)
     assert read_attributes(cluster, [0, 1, 2], "ratings") == {"rating": [4.5, 4, 1e-7]}
+
+
+@pytest.mark.parametrize(
+    "interface",
+    [
+        "python",
+        pytest.param(
+            "command",
+            marks=pytest.mark.xfail(
+                reason="JSON has no form for such bytes", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_bytes_that_are_not_utf8_can_be_written_back(cluster, tmp_path, interface):
+    options = write_export(tmp_path / "a.parquet", digest=pa.array([b"\xff\x01"]))
+    cluster.run("build", interface, **options)
+    if interface == "python":
+        client = cluster.connect()
+        rows = client.get(interface, [0], timeout=60)
+        client.upsert(interface, [0], rows.vectors, rows.attributes)
+    else:
+        cluster.run("get", interface, 0, output=tmp_path / "rows.jsonl")
+        cluster.run("upsert", interface, input=tmp_path / "rows.jsonl")
+    assert read_attributes(cluster, [0], interface) == read_attributes(cluster, [1], interface)
