@@ -27,8 +27,9 @@ std::string EscapeUnprintableBytes(std::string_view text, std::string_view kept_
   return result;
 }
 
-std::string SanitizeMessage(std::string_view message) {
-  std::string result = EscapeUnprintableBytes(message.substr(0, 2 * kMaxSanitizedMessageBytes));
+std::string SanitizeMessage(std::string_view message, std::string_view kept_characters) {
+  std::string result =
+      EscapeUnprintableBytes(message.substr(0, 2 * kMaxSanitizedMessageBytes), kept_characters);
   if (result.size() <= kMaxSanitizedMessageBytes) return result;
 
   constexpr std::string_view kEllipsis = "...";

@@ -19,6 +19,6 @@ bool IsValidUtf8(std::string_view text);
 std::string EscapeUnprintableBytes(std::string_view text, std::string_view kept_characters = "");
 
 // EscapeUnprintableBytes, for at most kMaxSanitizedMessageBytes. A truncated message ends in "...".
-std::string SanitizeMessage(std::string_view message);
+std::string SanitizeMessage(std::string_view message, std::string_view kept_characters = "");
 
 }  // namespace flashvec

@@ -135,10 +135,14 @@ TEST_F(FleetManagerTest, ARepeatedRequestChangesNothingAlsoAfterARestore) {
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
   ASSERT_OK(fleet_->ReserveVersion(
       "items", 1, {}, fleet_->ReadIndexRecord("items").value().last_dropped_version()));
-  ASSERT_OK(DenyId(8));
+  ASSERT_OK(DenyId(8, "second"));
+  const uint64_t epoch = fleet_->GetIndex("items").value().epoch();
   ReplaceCatalog({});
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
-  ASSERT_OK(DenyId(7, "first"));
+  const uint64_t restored_epoch = fleet_->GetIndex("items").value().epoch();
+  EXPECT_GE(restored_epoch, epoch);
+  EXPECT_EQ(DenyId(8, "second").value().epoch(), restored_epoch);
+  EXPECT_THAT(DenyId(7, "first"), IsError(absl::StatusCode::kInvalidArgument, "was dropped"));
   EXPECT_EQ(DenyId(9).value().denied_id_count(), 2);
   EXPECT_THAT(DenyId(10, "first"), IsError(absl::StatusCode::kInvalidArgument, "other arguments"));
 }

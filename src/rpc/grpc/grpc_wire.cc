@@ -71,7 +71,7 @@ std::optional<Duration> ParseGrpcTimeout(std::string_view header) {
 
 std::string EncodeGrpcStatusMessage(std::string_view message) {
   std::string header;
-  for (const unsigned char byte : SanitizeMessage(message)) {
+  for (const unsigned char byte : SanitizeMessage(message, "\r\n")) {
     // Spaces are encoded too, because HTTP/2 forbids them at both ends of a value.
     if (byte > ' ' && byte <= '~' && byte != '%') {
       header.push_back(static_cast<char>(byte));
