@@ -105,3 +105,13 @@ def test_build_fails_if_its_queries_would_be_refused(
         **OPTIONS,
     )
     assert "distances cannot order the rows" in error
+
+
+@pytest.mark.parametrize("offset", [1e6, 1e7])
+def test_build_fails_if_normalization_reorders_the_cosine_rows(cluster, tmp_path, offset):
+    base, log, _ = generate_vectors(offset=offset)
+    paths = {"input": tmp_path / "base.fbin", "queries": tmp_path / "log.fbin"}
+    write_matrix(paths["input"], base)
+    write_matrix(paths["queries"], log)
+    error = cluster.run_failing("build", "items", metric="cosine", **paths, **OPTIONS)
+    assert "subtract their common offset" in error

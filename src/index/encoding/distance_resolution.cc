@@ -17,6 +17,8 @@ constexpr double kRadiusQuantile = 0.99;
 // The standard deviation of a query's distances, in tie widths. At this limit, rounding alone costs
 // a few percent of the recall at any k.
 constexpr double kMinDeviationInTieWidths = 8;
+// Normalization moves a row by up to 2^-24, which is under 1% of this.
+constexpr double kMinCosineRadius = kMinDeviationInTieWidths * kRelativeTieWidth;
 
 double ComputeExactNorm(std::span<const float> vector) {
   return std::sqrt(-ComputeExactDistance(kInnerProduct, vector, vector));
@@ -42,6 +44,13 @@ DistanceResolution::DistanceResolution(const pb::Codec& codec, MatrixView sample
 
 absl::Status DistanceResolution::CheckQuery(std::span<const float> query) const {
   if (radius_ == 0) return absl::OkStatus();
+  // The gate and the audit score the normalized rows, so neither sees what their rounding loses.
+  if (metric_ == kCosine && radius_ < kMinCosineRadius) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "float32 cosine distances cannot order the rows for a query of norm 1: the rows are within "
+        "an angle of %.3g of one direction, and must span %.3g; subtract their common offset",
+        radius_, kMinCosineRadius));
+  }
   // The magnitude of a distance, and the most by which the choice of the row changes it.
   double magnitude = 0;
   double variation = 0;

@@ -21,7 +21,8 @@ class DistanceResolution {
   DistanceResolution(const pb::Codec& codec, MatrixView sample);
 
   // Returns INVALID_ARGUMENT, naming the norms, if the distances from the canonical `query` to
-  // different rows would tie because they are too large or underflow.
+  // different rows would tie because they are too large or underflow, or if the
+  // normalization of nearly parallel rows has changed their order.
   absl::Status CheckQuery(std::span<const float> query) const;
 
  private:
