@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import search_exactly
+from harness.data_families import ScoredIndex
 from harness.paging import measure_last_page_recalls
 from harness.recall import assert_promise_holds
 
@@ -194,3 +195,21 @@ def test_a_filter_keeps_the_promise_in_a_small_region_of_the_log(
         np.isin(result.ids, row).mean() for result, row in zip(results, exact_ids, strict=True)
     ]
     assert_promise_holds(np.array(recalls), 10)
+
+
+def test_a_filter_for_another_kind_of_row_keeps_the_promise(start_cluster):
+    generator = np.random.default_rng(1)
+    # The codes of each kind have no bits for the dimensions in which the other varies.
+    deviations = np.array([[2] * 6 + [0.06] * 26, [0.06] * 16 + [1] * 16])
+
+    def generate_kinds(count, first_share):
+        kinds = np.int64(generator.random(count) > first_share)
+        return np.float32(generator.normal(0, deviations[kinds])), kinds
+
+    vectors, kinds = generate_kinds(12_000, first_share=0.5)
+    log, queries = generate_kinds(2000, first_share=0.3)[0], generate_kinds(200, first_share=1)[0]
+    cluster = start_cluster(nodes=1, workers=3, settings={"node.queries_per_recall_audit": 0})
+    index = ScoredIndex(cluster, "items", "l2", vectors, {"kind": kinds}, log, k_range="10:1000")
+    for k in (10, 100):
+        hit_counts, _ = index.count_hits(queries, k, kinds == 1, filter={"kind": 1})
+        assert_promise_holds(hit_counts / k, k)

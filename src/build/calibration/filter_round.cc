@@ -38,6 +38,13 @@ constexpr double kFitLevelShare = 0.1;
 // this part of its miss rate.
 constexpr double kValueListTailMargin = 0.15;
 
+// The codes may take this share of the allowed misses of every query.
+constexpr double kMaxCodeMissShare = 0.5;
+// The share of the curves that may end below the target at any k, and the significance of an
+// excess.
+constexpr double kMinShortCurveShare = 0.02;
+constexpr double kShortCurveSignificance = 0.01;
+
 struct FilterMargin {
   Margin margin;
   // The mean recall of a filter must reach the target at this many standard deviations below that
@@ -192,6 +199,21 @@ std::optional<double> FindOffset(const pb::RecallPromise& promise, const FilterM
   return std::nullopt;
 }
 
+// The mean over all sampled filters can hide one kind of query whose results under one of them are
+// too dense for the codes. More of the curves then end below `target` than chance explains.
+bool AreCodesTooCoarse(double target, const KnotSample& sample) {
+  const uint32_t k = sample.knot.k();
+  const size_t short_count = std::ranges::count_if(sample.queries, [target](const FitQuery& query) {
+    return IsRecallBelow(*query.curve->recalls().rbegin(), target);
+  });
+  const auto allowed_miss_count = static_cast<size_t>((1 - target) * k + 1e-6);
+  const double chance_share = std::max(
+      kMinShortCurveShare,
+      GetBinomialTailProbability(allowed_miss_count + 1, k, kMaxCodeMissShare * (1 - target)));
+  return GetBinomialTailProbability(short_count, sample.queries.size(), chance_share) <
+         kShortCurveSignificance;
+}
+
 absl::Status FitKnot(const pb::RecallPromise& promise, KnotSample& sample) {
   // The tail rule sets the margin of value lists.
   std::optional<double> tail_level;
@@ -201,6 +223,7 @@ absl::Status FitKnot(const pb::RecallPromise& promise, KnotSample& sample) {
   const DifficultyRegression fit = FitDifficultyRegression(
       sample.queries, promise.target() + kFitLevelShare * (1 - promise.target()), tail_level);
   pb::FilterKnot& knot = sample.knot;
+  knot.set_has_coarse_codes(AreCodesTooCoarse(promise.target(), sample));
   *knot.mutable_weights() = fit.regression.weights();
   for (int i = 0; i < knot.weights_size(); ++i) {
     const auto [min, max] = std::ranges::minmax(

@@ -51,9 +51,7 @@ std::vector<QuadStatistics> MeasureQuads(Metric metric, const QuadMatrix& values
     const float variance =
         values.row(i).square().sum() / static_cast<float>(entry_count * kQuadSize);
     quads[i].variance = std::max(variance, 1e-12F * mean_variance);
-    // A query that reads the list is distributed partly like its entries and partly isotropically,
-    // more so under inner product, where it need not lie near them.
-    quads[i].importance = variance / mean_variance + (metric == kInnerProduct ? 1 : 0.3F);
+    quads[i].importance = GetQuadImportance(metric, variance / mean_variance);
   }
   return quads;
 }

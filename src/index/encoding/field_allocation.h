@@ -17,6 +17,13 @@ struct QuadStatistics {
   float importance = 0;
 };
 
+// QuadStatistics::importance of a quad with this multiple of the mean variance. A query that reads
+// the list is distributed partly like its entries and partly isotropically, more so under inner
+// product, where it need not lie near them.
+inline float GetQuadImportance(Metric metric, float relative_variance) {
+  return relative_variance + (metric == kInnerProduct ? 1 : 0.3F);
+}
+
 struct FieldAllocation {
   // In chain order: by layer, then by quad. No field crosses a byte boundary, which saves a
   // quarter of the scan time and costs 0.02 bits of precision (journal/scan-kernel.md).

@@ -20,15 +20,21 @@ constexpr double kMinOrthogonalShare = 0.1;
 // product, and otherwise for queries far from the rows.
 constexpr double kRelativeTransformError = 0x1p-16;
 
+// A quad gets no bits if its variance is below this multiple of the error variance of every other,
+// each times its importance. Its first bit would then remove less error than their last ones.
+constexpr double kMaxUncodedErrorRatio = 4;
+
 double ComputeSquare(double value) { return value * value; }
 
 using ProductStatistics = ResidualErrorModel::ProductStatistics;
 
-ProductStatistics ComputeProductStatistics(const ResidualHeader& header, const char* field_table,
+ProductStatistics ComputeProductStatistics(Metric metric, const ResidualHeader& header,
+                                           const char* field_table,
                                            std::span<const float> query_residual) {
   struct Quad {
     size_t width = 0;
     float first_scale = 0;
+    QuadVariances variances;
   };
   thread_local std::vector<Quad> quads;
   quads.assign(query_residual.size() / kQuadSize, {});
@@ -42,7 +48,6 @@ ProductStatistics ComputeProductStatistics(const ResidualHeader& header, const c
   double query_square = 0;
   double uncoded_query_square = 0;
   double code_square = 0;
-  double min_error_variance = std::numeric_limits<double>::max();
   for (size_t i = 0; i < quads.size(); ++i) {
     double square = 0;
     for (const float value : query_residual.subspan(i * kQuadSize, kQuadSize)) {
@@ -53,13 +58,23 @@ ProductStatistics ComputeProductStatistics(const ResidualHeader& header, const c
       uncoded_query_square += square;
       continue;
     }
-    const QuadVariances variances = InferQuadVariances(quads[i].width, quads[i].first_scale);
+    const QuadVariances variances = quads[i].variances =
+        InferQuadVariances(quads[i].width, quads[i].first_scale);
     statistics.error_variance += square * variances.error;
     code_square += kQuadSize * double{variances.value};
-    min_error_variance = std::min<double>(min_error_variance, variances.error);
   }
-  // A quad gets no bits if its variance is below about the error variance of the others.
-  statistics.error_variance += uncoded_query_square * min_error_variance;
+  // The list does not store the variance of a quad without bits, so this is its upper bound.
+  const double mean_variance = code_square / static_cast<double>(query_residual.size());
+  double min_weighted_error = std::numeric_limits<float>::max();
+  for (const Quad& quad : quads) {
+    if (quad.width == 0) continue;
+    const auto relative_variance = static_cast<float>(quad.variances.value / mean_variance);
+    min_weighted_error = std::min<double>(
+        min_weighted_error, GetQuadImportance(metric, relative_variance) * quad.variances.error);
+  }
+  statistics.uncoded_variance = uncoded_query_square * kMaxUncodedErrorRatio * min_weighted_error /
+                                GetQuadImportance(metric, 0);
+  statistics.error_variance += statistics.uncoded_variance;
   statistics.max_square = query_square * code_square;
   return statistics;
 }
@@ -78,15 +93,15 @@ void ReadResidualFactors(const Codec& codec, const char* list, std::span<uint32_
 ResidualErrorModel::ResidualErrorModel(const Codec& codec, const char* list,
                                        const ResidualScorer::Scratch& scratch)
     : header_(LoadUnaligned<ListHeader>(list).residual),
-      product_(ComputeProductStatistics(header_, list + codec.layout().fields_offset,
-                                        scratch.query_residual)),
+      product_(ComputeProductStatistics(
+          codec.metric(), header_, list + codec.layout().fields_offset, scratch.query_residual)),
       metric_(codec.metric()),
       has_transform_error_(metric_ == kInnerProduct || codec.transforms().size() > 1),
       magnitude_bits_(GetMagnitudeBits(metric_, codec.ToProto().factor_bytes())),
       reference_distance_(scratch.reference_distance),
       radial_component_(scratch.radial_component) {}
 
-float ResidualErrorModel::EstimateError(uint32_t factors, float distance) const {
+DistanceError ResidualErrorModel::EstimateError(uint32_t factors, float distance) const {
   const double distance_scale = metric_ == kCosine ? 0.5 : 1;
   const double transform_variance =
       has_transform_error_ ? ComputeSquare(kRelativeTransformError * reference_distance_) : 0;
@@ -117,9 +132,12 @@ float ResidualErrorModel::EstimateError(uint32_t factors, float distance) const 
                ComputeSquare(gain) - ComputeSquare(term) / product_.max_square);
   const double variance = orthogonal_square * product_.error_variance +
                           std::max(0.0, rounding_square) / 12 + transform_variance;
-  return static_cast<float>(std::min<double>(
-      kMaxDistance,
-      std::max<double>(std::numeric_limits<float>::min(), distance_scale * std::sqrt(variance))));
+  const auto get_error = [distance_scale](double square) {
+    return static_cast<float>(std::min<double>(
+        kMaxDistance,
+        std::max<double>(std::numeric_limits<float>::min(), distance_scale * std::sqrt(square))));
+  };
+  return {get_error(variance), get_error(orthogonal_square * product_.uncoded_variance)};
 }
 
 }  // namespace flashvec

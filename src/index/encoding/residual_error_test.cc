@@ -5,6 +5,7 @@
 #include "index/scan/shard_scanner.h"
 #include "index/testing/list_fixtures.h"
 #include "util/sample_statistics.h"
+#include "util/testing/gaussian_matrix.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -34,6 +35,34 @@ TEST(ResidualErrorTest, PredictsTheErrorsOfTheDistances) {
       EXPECT_NEAR(std::sqrt(ratios.GetVariance()), 1, 0.25) << metric << ", " << bits << " bits";
     }
   }
+}
+
+TEST(ResidualErrorTest, CopiesDoNotAverageOutTheDimensionsWithoutBits) {
+  constexpr size_t kDimension = 64;
+  constexpr size_t kCopyCount = 16;
+  // The rows hardly vary in the dimensions of the queries.
+  Matrix rows = MakeGaussianMatrix(1000, kDimension, 1);
+  Matrix queries = MakeGaussianMatrix(30, kDimension, 2);
+  for (size_t i = 0; i < kDimension / 2; ++i) {
+    for (size_t row = 0; row < rows.row_count(); ++row) rows.row(row)[i] *= 0.03F;
+    for (size_t row = 0; row < queries.row_count(); ++row) queries.row(row)[kDimension - 1 - i] = 0;
+  }
+  ASSERT_OK_AND_ASSIGN(const Codec codec, TrainCodec(rows, {.bits_per_dimension = 3}));
+  const std::vector<std::string> lists = EncodeRows(codec, rows);
+  SampleMoments ratios;
+  ShardScanner scanner;
+  ShardResult result;
+  for (size_t query = 0; query < queries.row_count(); ++query) {
+    scanner.Reset(codec, queries.row(query), /*limit=*/100, nullptr, /*estimates_errors=*/true);
+    for (size_t i = 0; i < kCopyCount * lists.size(); ++i) scanner.Scan(lists[i % lists.size()]);
+    scanner.Finish(result);
+    for (size_t i = 0; i < result.ids.size(); ++i) {
+      const double distance =
+          ComputeExactDistance(kL2, queries.row(query), rows.row(result.ids[i]));
+      ratios.AddValue((result.distances[i] - distance) / result.errors.at(i));
+    }
+  }
+  EXPECT_NEAR(std::sqrt(ratios.GetVariance()), 0.8, 0.5);
 }
 
 // A node sends a result unchanged, or an answer would depend on which of its shards are remote.

@@ -50,11 +50,9 @@ Checks FindChecksOfPlan(const RoutingData& routing, const ListPlanner& planner,
   if (planner.IsUnsampled() || !is_calibrated) return Checks::kListsAndCodes;
   if (query.filter == nullptr) return planner.doubles_lists() ? Checks::kLists : Checks::kNone;
   const FilteredRanking& ranking = planner.filtered_ranking();
-  if (ranking.MayLeaveOnlyDistantRows() ||
-      (query.k < kTailRuleMinK && ranking.uses_value_lists() && ranking.AvoidsNearestLists())) {
-    return Checks::kListsAndCodes;
-  }
-  return ranking.IsBudgetReliable() ? Checks::kNone : Checks::kLists;
+  return ranking.IsBudgetReliable() && !HasCoarseCodes(model, *query.filter, query.k)
+             ? Checks::kNone
+             : Checks::kListsAndCodes;
 }
 
 bool MayHideDisplacement(const ListPlanner& planner, const QuerySpec& query) {
@@ -90,9 +88,8 @@ bool MayBeDisplaced(const ScannedQuery& scanned) {
       FindChecksOfPlan(routing, planner, query) == Checks::kListsAndCodes) {
     return true;
   }
-  return query.filter != nullptr &&
-         (planner.filtered_ranking().AvoidsNearestLists() || MayHideDisplacement(planner, query) ||
-          EstimateRelativeDepth(scans, answer) > kToleratedDepthRatio);
+  return query.filter != nullptr && (MayHideDisplacement(planner, query) ||
+                                     EstimateRelativeDepth(scans, answer) > kToleratedDepthRatio);
 }
 
 Checks FindChecksOfScans(const ScannedQuery& scanned, double depth_ratio) {

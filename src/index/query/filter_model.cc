@@ -20,6 +20,9 @@ constexpr uint32_t kDefaultValueListBudget = 64 * kUnitFilterBudget;
 // region.
 constexpr double kUncalibratedLogMargin = 0.5;
 
+// The usual ratio between the values of k of two adjacent knots.
+constexpr size_t kKnotRatio = 10;
+
 // The indices of Prefix::GetLogDisplacement and GetLogSparsity among the features.
 constexpr size_t kQuarterDisplacementIndex = 5;
 constexpr size_t kWholeSparsityIndex = 9;
@@ -255,6 +258,15 @@ bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
     is_within_lower_knot = is_within;
   }
   return false;
+}
+
+bool HasCoarseCodes(const pb::ProbeModel& model, const CodeFilter& filter, size_t k) {
+  return std::ranges::any_of(model.filter_knots(), [&](const pb::FilterKnot& knot) {
+    if (!knot.has_coarse_codes() || k >= kKnotRatio * knot.k()) return false;
+    return knot.kind() == kConjunctionKind ? filter.conditions().size() > 1
+                                           : std::ranges::count(filter.conditions(), knot.kind(),
+                                                                &ColumnFilter::column_index) > 0;
+  });
 }
 
 }  // namespace flashvec

@@ -61,4 +61,8 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
 bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
                          bool uses_value_lists, size_t k, const FilterFeatures& features);
 
+// Whether a knot of the filter's kind or of one of its attributes `has_coarse_codes`, at a k that
+// is not far below `k`. The codes misrank a larger share of fewer results.
+bool HasCoarseCodes(const pb::ProbeModel& model, const CodeFilter& filter, size_t k);
+
 }  // namespace flashvec

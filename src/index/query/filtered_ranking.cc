@@ -132,15 +132,9 @@ bool FilteredRanking::AvoidsNearestLists() const {
 }
 
 bool FilteredRanking::IsCalibrated() const {
-  return !query_.filter->IsFragmented() && !(HasSeveralRanges() && AvoidsNearestLists()) &&
+  return !query_.filter->IsFragmented() &&
          IsWithinCalibration(routing_.probe_model->proto(), *query_.filter, uses_value_lists_,
                              query_.probe_k, features_);
-}
-
-bool FilteredRanking::MayLeaveOnlyDistantRows() const {
-  // The sampled entries cannot tell a small local share of a fragmented filter from 0.
-  return (AvoidsNearestLists() && !IsCalibrated()) ||
-         (query_.filter->IsFragmented() && local_share_ < kMaxShareForValueLists);
 }
 
 double FilteredRanking::GetToleratedMissRatio(size_t k) const {

@@ -58,8 +58,6 @@ class FilteredRanking {
   bool IsBudgetReliable() const { return !is_outlier_ && IsCalibrated() && !AvoidsNearestLists(); }
   // If so, the multiple of the allowed miss rate at which an estimate overrules it.
   double GetToleratedMissRatio(size_t k) const;
-  // Whether the results may be farther from the query than any that calibration has measured.
-  bool MayLeaveOnlyDistantRows() const;
   // See MissEstimateInputs::unread_list_ratio.
   double GetUnreadListRatio() const;
 

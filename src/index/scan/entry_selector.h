@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "index/encoding/residual_error.h"
 #include "index/scan/copy_averager.h"
 #include "index/scan/merge.h"
 #include "index/types.h"
@@ -33,10 +34,10 @@ class EntrySelector {
   // Overwrites `result` with the `limit` nearest ids of the lists added since Reset, in order.
   void Select(size_t limit, ShardResult& result);
 
-  // Returns the standard error of an entry. Both indices count from Reset, in the order of
+  // Returns the error of an entry. Both indices count from Reset, in the order of
   // addition.
   using ErrorEstimator =
-      absl::FunctionRef<float(size_t list_index, size_t entry_index, float distance)>;
+      absl::FunctionRef<DistanceError(size_t list_index, size_t entry_index, float distance)>;
   // Like Select, but with a WeightedAverager of all copies of the nearer ids.
   void SelectByWeightedMeans(size_t limit, ErrorEstimator estimate_error, ShardResult& result);
 

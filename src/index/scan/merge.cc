@@ -64,7 +64,7 @@ ShardResultView SortEntries(std::span<const ShardResultView> results, DuplicateR
     averager.Reset(entry_count);
     for (const ShardResultView& result : results) {
       averager.id_table().Insert(result.ids, [&result](size_t i, size_t index) {
-        averager.AddEstimate(index, result.distances[i], result.GetError(i));
+        averager.AddEstimate(index, result.distances[i], {.total = result.GetError(i)});
       });
     }
     averager.SelectNearest(entry_count, FindProvenDistance(results), sorted);

@@ -5,6 +5,7 @@
 #include <limits>
 #include <vector>
 
+#include "index/encoding/residual_error.h"
 #include "index/scan/id_table.h"
 #include "index/scan/merge.h"
 
@@ -23,8 +24,8 @@ class WeightedAverager {
   // Numbers the ids. The caller inserts them.
   IdTable& id_table() { return id_table_; }
 
-  // Every id needs one. `error` is the positive standard error of `distance`.
-  void AddEstimate(size_t index, float distance, float error);
+  // Every id needs one. `error` is that of `distance`.
+  void AddEstimate(size_t index, float distance, DistanceError error);
 
   // Like the function SelectNearest, and also sets the `errors` of `result`. A mean above
   // `max_mean` is lowered to it, but not below the smallest estimate of its id.
@@ -34,6 +35,9 @@ class WeightedAverager {
   struct Totals {
     double weighted_sum = 0;
     double weight = 0;
+    // Over the estimates, with the weight w and the shared error s: the sums of w s and (w s)^2.
+    double shared_sum = 0;
+    double shared_square_sum = 0;
     float min_distance = std::numeric_limits<float>::infinity();
   };
 
