@@ -13,6 +13,7 @@
 #include <Eigen/Cholesky>
 
 #include "build/calibration/calibration_rounds.h"
+#include "build/calibration/gate_round.h"
 #include "build/calibration/interpolated_curve.h"
 #include "build/calibration/knot_fit.h"
 #include "build/calibration/recall_curve.h"
@@ -31,6 +32,8 @@ using Eigen::MatrixXd;
 using Eigen::VectorXd;
 using Samples = std::span<const pb::QuerySample* const>;
 
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
 // The numbers of queries in a mean. Each is a stratum that must reach the target.
 constexpr std::array<uint32_t, 4> kPoolSizes = {2, 4, 16, 64};
 constexpr size_t kMaxSourceCount = 256;
@@ -43,6 +46,12 @@ constexpr double kShortfallErrorCount = 3;
 constexpr double kMarginErrorCount = 2;
 // Of the sample queries. It limits the correction for means that look like single queries.
 constexpr double kMaxListGrowth = 1.05;
+// The recall of one query is too noisy at a smaller k.
+constexpr uint32_t kMinMeasuredK = 10;
+// The shortfall that remains after that raises the counts of all queries, by at most 2 to the power
+// of the first, and until the recall has the second as its margin.
+constexpr double kMaxLogCommonFactor = 0.5;
+constexpr double kCommonMarginErrorCount = 1;
 // The list factor is this power of the odds that a query is pooled, times a fitted constant.
 constexpr double kOddsExponent = 0.5;
 constexpr double kLogFactorStep = 1.0 / 16;
@@ -61,11 +70,11 @@ std::vector<float> PoolRandomRows(MatrixView rows, size_t count, Random& random)
   return mean;
 }
 
-// The knots from kMinSmoothK to kTailRuleMinK, or else the nearest one, in descending order. One
-// query's recall is noisy at a smaller k, and costly to measure at a larger one.
-std::vector<int> ListMeasuredKnots(const pb::ProbeModel& model) {
-  const uint32_t min_k = std::max(model.tier_limits().min_compact_k(),
-                                  std::min(kMinSmoothK, model.knots().rbegin()->k()));
+// The knots from `min_k` to kTailRuleMinK, or else the nearest one, in descending order. A larger k
+// is costly to measure.
+std::vector<int> ListKnots(const pb::ProbeModel& model, uint32_t min_k) {
+  min_k =
+      std::max(model.tier_limits().min_compact_k(), std::min(min_k, model.knots().rbegin()->k()));
   std::vector<int> indices;
   for (int i = 0; i < model.knots_size(); ++i) {
     const uint32_t k = model.knots(i).k();
@@ -78,7 +87,7 @@ std::vector<int> ListMeasuredKnots(const pb::ProbeModel& model) {
 absl::Status MeasureRelativeCurves(const pb::CalibrationState& state, const ProbeModel& model,
                                    QuerySpec query, LocalSearcher& searcher,
                                    google::protobuf::RepeatedPtrField<pb::RecallCurve>& curves) {
-  const std::vector<int> indices = ListMeasuredKnots(state.model());
+  const std::vector<int> indices = ListKnots(state.model(), kMinMeasuredK);
   const uint32_t max_k = state.model().knots(indices.front()).k();
   const size_t list_count =
       std::min(GetListLimit(max_k), kReferenceListRatio * model.GetCandidateLimit(max_k));
@@ -201,11 +210,13 @@ struct Measurement {
 // The means of one size at one knot.
 struct Stratum {
   // A query beyond `max_log_odds` checks itself, and so reads lists until its recall suffices.
-  SampleMoments ComputeRecalls(double log_factor_offset, double max_log_odds) const {
+  SampleMoments ComputeRecalls(double log_factor_offset, double max_log_odds,
+                               double common_factor = 1) const {
     SampleMoments recalls;
     for (const Measurement& query : queries) {
-      const double count =
-          query.log_odds > max_log_odds ? UINT32_MAX : query.CountLists(log_factor_offset);
+      const double count = query.log_odds > max_log_odds
+                               ? UINT32_MAX
+                               : common_factor * query.CountLists(log_factor_offset);
       recalls.AddValue(query.curve.GetRecall(count) + recall_offsets.GetMean());
     }
     return recalls;
@@ -228,11 +239,11 @@ bool HasCurve(const google::protobuf::RepeatedPtrField<pb::RecallCurve>& curves,
 
 // `log_odds` has that of each sample. Appends the sample queries to `single`.
 std::vector<Stratum> CollectStrata(Samples samples, std::span<const double> log_odds,
-                                   const pb::ProbeModel& model,
+                                   const pb::ProbeModel& model, std::span<const int> knot_indices,
                                    const pb::PooledQueryModel& classifier,
                                    std::vector<Measurement>& single) {
   std::vector<Stratum> strata;
-  for (const int index : ListMeasuredKnots(model)) {
+  for (const int index : knot_indices) {
     const pb::ProbeKnot& knot = model.knots(index);
     const auto make_measurement = [&](const pb::RecallCurve& curve, std::span<const float> vector) {
       const QueryPosition position = LocateQuery(model.anchors(), classifier.sample_mean(), vector);
@@ -303,6 +314,58 @@ pb::PooledQueryModel FitClassifier(Samples samples, const pb::QueryAnchors& anch
   return classifier;
 }
 
+// By default no query gets more lists.
+struct Correction {
+  double log_factor_offset = -kInfinity;
+  double max_log_odds = kInfinity;
+};
+
+Correction ChooseCorrection(std::span<const Stratum> strata, std::span<const Measurement> single,
+                            std::span<const double> log_odds, double target) {
+  const auto has_shortfall = [&](double offset, double max_log_odds, double error_count) {
+    return std::ranges::any_of(strata, [&](const Stratum& stratum) {
+      const SampleMoments recalls = stratum.ComputeRecalls(offset, max_log_odds);
+      return IsRecallBelow(recalls.GetMean() + error_count * stratum.GetStandardError(recalls),
+                           target);
+    });
+  };
+  if (!has_shortfall(-kInfinity, kInfinity, kShortfallErrorCount)) return {};
+
+  const std::set distinct_log_odds(log_odds.begin(), log_odds.end());
+  const double max_log_odds =
+      ComputeOuterLimit({distinct_log_odds.begin(), distinct_log_odds.end()});
+  const double max_list_count = kMaxListGrowth * SumListCounts(single, -kInfinity);
+  double offset = -max_log_odds;
+  while (offset < -*distinct_log_odds.begin() &&
+         has_shortfall(offset, max_log_odds, -kMarginErrorCount) &&
+         SumListCounts(single, offset + kLogFactorStep) <= max_list_count) {
+    offset += kLogFactorStep;
+  }
+  return {offset, max_log_odds};
+}
+
+// If the queries have no common component, the classifier cannot tell their means from single ones,
+// and means of all sizes miss alike. Returns the factor for all counts of the knot of `strata`.
+double ChooseCommonFactor(std::span<const Stratum> strata, const Correction& correction,
+                          double target) {
+  if (strata.empty()) return 1;
+  Stratum means{.recall_offsets = strata[0].recall_offsets};
+  for (const Stratum& stratum : strata) {
+    means.queries.insert(means.queries.end(), stratum.queries.begin(), stratum.queries.end());
+  }
+  const auto has_shortfall = [&](double log_factor, double error_count) {
+    const SampleMoments recalls = means.ComputeRecalls(
+        correction.log_factor_offset, correction.max_log_odds, PortableExp2(log_factor));
+    return IsRecallBelow(recalls.GetMean() - error_count * means.GetStandardError(recalls), target);
+  };
+  if (!has_shortfall(0, 0)) return 1;
+  double log_factor = kLogFactorStep;
+  while (log_factor < kMaxLogCommonFactor && has_shortfall(log_factor, kCommonMarginErrorCount)) {
+    log_factor += kLogFactorStep;
+  }
+  return PortableExp2(log_factor);
+}
+
 }  // namespace
 
 void StorePoolingSources(Samples samples, pb::CalibrationState& state) {
@@ -339,33 +402,27 @@ absl::Status MeasurePooledQuery(const pb::CalibrationState& state, const ProbeMo
 }
 
 void FitPooledQueryModel(Samples samples, Metric metric, double target, pb::ProbeModel& model) {
-  constexpr double kInfinity = std::numeric_limits<double>::infinity();
   std::vector<double> log_odds;
   pb::PooledQueryModel pooled = FitClassifier(samples, model.anchors(), metric, log_odds);
   std::vector<Measurement> single;
-  const std::vector<Stratum> strata = CollectStrata(samples, log_odds, model, pooled, single);
-  const auto has_shortfall = [&](double offset, double max_log_odds, double error_count) {
-    return std::ranges::any_of(strata, [&](const Stratum& stratum) {
-      const SampleMoments recalls = stratum.ComputeRecalls(offset, max_log_odds);
-      return IsRecallBelow(recalls.GetMean() + error_count * stratum.GetStandardError(recalls),
-                           target);
-    });
-  };
-  if (!has_shortfall(-kInfinity, kInfinity, kShortfallErrorCount)) return;
+  const std::vector<Stratum> strata =
+      CollectStrata(samples, log_odds, model, ListKnots(model, kMinSmoothK), pooled, single);
+  const Correction correction = ChooseCorrection(strata, single, log_odds, target);
 
-  const std::set distinct_log_odds(log_odds.begin(), log_odds.end());
-  const double max_log_odds =
-      ComputeOuterLimit({distinct_log_odds.begin(), distinct_log_odds.end()});
-  const double max_list_count = kMaxListGrowth * SumListCounts(single, -kInfinity);
-  double offset = -max_log_odds;
-  while (offset < -*distinct_log_odds.begin() &&
-         has_shortfall(offset, max_log_odds, -kMarginErrorCount) &&
-         SumListCounts(single, offset + kLogFactorStep) <= max_list_count) {
-    offset += kLogFactorStep;
+  const std::vector<int> indices = ListKnots(model, kMinMeasuredK);
+  for (const int index : indices) {
+    const double factor = ChooseCommonFactor(
+        CollectStrata(samples, log_odds, model, {&index, 1}, pooled, single), correction, target);
+    // The smallest measured knot stands for those below it.
+    for (int i = index == indices.back() ? 0 : index; factor > 1 && i <= index; ++i) {
+      ScaleCounts(factor, *model.mutable_knots(i));
+    }
   }
+  if (correction.log_factor_offset == -kInfinity) return;
   pb::ProbeRegression& log_factor = *pooled.mutable_log_factor();
-  log_factor.set_intercept(static_cast<float>(log_factor.intercept() + offset));
-  pooled.set_max_log_factor(max_log_odds + offset);
+  log_factor.set_intercept(
+      static_cast<float>(log_factor.intercept() + correction.log_factor_offset));
+  pooled.set_max_log_factor(correction.max_log_odds + correction.log_factor_offset);
   *model.mutable_pooled_queries() = std::move(pooled);
 }
 

@@ -25,7 +25,8 @@ absl::Status MeasurePooledQuery(const pb::CalibrationState& state, const ProbeMo
                                 pb::QuerySample& sample);
 
 // Sets `pooled_queries` of `model`, whose knots and anchors are final, if they significantly miss
-// `target` without it. `samples` are those of the fit round.
+// `target` without it. Raises the knots at which they still miss it. `samples` are those of the fit
+// round.
 void FitPooledQueryModel(std::span<const pb::QuerySample* const> samples, Metric metric,
                          double target, pb::ProbeModel& model);
 
