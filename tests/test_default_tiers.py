@@ -127,7 +127,8 @@ def test_promise_holds_on_later_pages(cluster, k, page_count):
 
 def test_small_k_among_close_variants_reads_precise_lists_in_every_later_version(cluster):
     noise = np.random.default_rng(3).normal(0, 0.002, (8000, DIMENSION))
-    base = np.float32(np.repeat(BASE[:800], 10, axis=0) + noise)
+    # The upserts are variants of built items. Whole new groups would need new lists.
+    base = np.float32(np.tile(BASE[:800], (10, 1)) + noise)
     results = get_results_by_k(build_index(cluster, "variants", base[:7700], k_range="1:1000"))
     assert results[1]["uses_precise_lists"]
     assert not results[1000]["uses_precise_lists"]

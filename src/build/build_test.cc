@@ -243,11 +243,15 @@ TEST_F(BuildTest, UnreachableTargetIsRetriedWithMorePrecision) {
     if (plan.name == "train") coarse_codec = results[0];
   };
   ASSERT_FALSE(Build(coarse_spec, {.on_stage_complete = keep_codec}).ok());
+  std::vector<std::string> warnings;
   const auto replace_codec = [&](const StagePlan& plan, StageResults& results) {
     if (plan.name == "train") results[0] = coarse_codec;
+    if (plan.name == "raise-precision") warnings = plan.warnings;
   };
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec, {.on_stage_complete = replace_codec}));
   EXPECT_THAT(build.stages, HasStage("raise-precision"));
+  EXPECT_THAT(warnings,
+              testing::ElementsAre(testing::HasSubstr("more bits, because no list count")));
   EXPECT_DOUBLE_EQ(build.manifest.home_skipped_share(), 0.05);
   EXPECT_EQ(ReadPrimaryIds(build.manifest), MakeRowIndices(1'000));
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 #include <absl/types/span.h>
@@ -12,6 +13,7 @@
 #include "build/calibration/difficulty_regression.h"
 #include "build/calibration/exclusion_curve.h"
 #include "build/calibration/filter_round.h"
+#include "build/calibration/frequent_query_gate.h"
 #include "build/calibration/gate_round.h"
 #include "build/calibration/interpolated_curve.h"
 #include "build/calibration/knot_fit.h"
@@ -273,7 +275,7 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
   *model.mutable_anchors() = TrainQueryAnchors(
       CollectVectors(samples), std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
   std::vector<FitQuery> queries = ClusterQueries(samples, state);
-  if (samples[0]->has_filters()) StoreFrequentQueries(samples, queries, *model.mutable_anchors());
+  StoreFrequentQueries(samples, queries, *model.mutable_anchors());
   std::vector<std::vector<float>> affinities(samples.size());
   for (size_t i = 0; i < samples.size(); ++i) {
     ComputeAffinities(model.anchors(), state.metric(), samples[i]->vector(), affinities[i]);
@@ -423,6 +425,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(state.model()));
   pb::CalibrationSamples samples;
+  absl::flat_hash_set<absl::Span<const float>> measured_frequent_queries;
   for (size_t i = 0; i < queries.vectors.row_count(); ++i) {
     if (stop_token.stop_requested()) return absl::CancelledError("calibration was cancelled");
     QuerySpec query{.vector = queries.vectors.row(i),
@@ -446,6 +449,11 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     QueryEvaluator evaluator(searcher, query, queries.exact_neighbors[i]);
     RETURN_IF_ERROR(MeasureQuery(state, model, queries.first_query + i, queries.written_ids,
                                  evaluator, sample));
+    if (state.round() == pb::CALIBRATION_ROUND_GATE &&
+        IsFrequentQuery(state.model().anchors(), state.metric(), query.vector) &&
+        measured_frequent_queries.insert(sample.vector()).second) {
+      RETURN_IF_ERROR(MeasureFrequentQuery(model, evaluator, sample));
+    }
     if (state.round() != pb::CALIBRATION_ROUND_FIT) continue;
     RETURN_IF_ERROR(
         MeasurePooledQuery(state, model, queries.first_query + i, query, searcher, sample));

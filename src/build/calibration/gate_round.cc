@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <ranges>
 #include <set>
 #include <utility>
 #include <vector>
@@ -12,7 +13,9 @@
 #include <absl/types/span.h>
 
 #include "build/calibration/calibration_rounds.h"
+#include "build/calibration/changed_region_gate.h"
 #include "build/calibration/exclusion_curve.h"
+#include "build/calibration/frequent_query_gate.h"
 #include "build/calibration/recall_curve.h"
 #include "build/calibration/recall_gate.h"
 #include "build/calibration/tier_limits.h"
@@ -40,6 +43,11 @@ constexpr double kMaxWrittenCountFactor = 1024;
 
 // The standard error of fewer queries is too unreliable to refuse a k.
 constexpr size_t kMinBelowRangeSampleCount = 8;
+
+// Two queries are compared by this many of their exact neighbors.
+constexpr size_t kComparedNeighborCount = 10;
+// The standard error of fewer queries is too unreliable to fail a build.
+constexpr size_t kMinUncorrelatedQueryCount = 20;
 
 // The knots, and the points between them where interpolation is least accurate.
 std::vector<uint32_t> GetGateKs(const pb::ProbeModel& model) {
@@ -137,6 +145,10 @@ bool DisableInterpolation(uint32_t k, pb::ProbeModel& model) {
   return true;
 }
 
+bool CanMoveToPreciseTier(const pb::CalibrationState& state, uint32_t k) {
+  return k >= state.model().tier_limits().min_compact_k() && MayLeaveCompactTier(state, k);
+}
+
 void AddOutcome(const SearchOutcome& outcome, pb::RecallCurve& curve) {
   curve.add_list_counts(outcome.list_count);
   curve.add_recalls(outcome.recall);
@@ -153,6 +165,28 @@ std::vector<SearchOutcome> CollectOutcomes(Samples samples, int curve_index,
     if (curve.recalls().empty() || curve.denied_count() < min_denied_count) continue;
     outcomes.push_back({curve.list_counts(0), curve.recalls(0), sample->weight(),
                         count_by_vector[sample->vector()] > 1});
+  }
+  return outcomes;
+}
+
+// Queries that have most of their nearest rows in common with others miss the same rows, so their
+// shortfall is no evidence against the version. This marks them as repeats.
+std::vector<SearchOutcome> CollectUncorrelatedOutcomes(Samples samples, int curve_index) {
+  absl::flat_hash_map<uint64_t, size_t> query_count_by_id;
+  for (const pb::QuerySample* sample : samples) {
+    for (const uint64_t id : sample->nearest_ids()) ++query_count_by_id[id];
+  }
+  std::vector<SearchOutcome> outcomes = CollectOutcomes(samples, curve_index);
+  auto outcome = outcomes.begin();
+  for (const pb::QuerySample* sample : samples) {
+    if (sample->curves(curve_index).recalls().empty()) continue;
+    const auto shared_count = std::ranges::count_if(
+        sample->nearest_ids(), [&](uint64_t id) { return query_count_by_id[id] > 1; });
+    outcome++->is_repeated |= 2 * shared_count > sample->nearest_ids_size();
+  }
+  if (std::cmp_less(std::ranges::count(outcomes, false, &SearchOutcome::is_repeated),
+                    kMinUncorrelatedQueryCount)) {
+    for (SearchOutcome& repeat : outcomes) repeat.is_repeated = true;
   }
   return outcomes;
 }
@@ -342,9 +376,8 @@ absl::StatusOr<bool> CheckDisplacedAnswers(Samples samples, pb::CalibrationState
     }
     pb::ProbeKnot& knot = *state.mutable_model()->mutable_knots(i);
     const auto has_shortfall = HasExclusionShortfall(state, knot.k(), knot.k(), outcomes);
-    const bool may_move = knot.k() >= state.model().tier_limits().min_compact_k() &&
-                          MayLeaveCompactTier(state, knot.k());
-    if (has_shortfall.value_or(true) && (may_move || !knot.exclusions().empty())) {
+    if (has_shortfall.value_or(true) &&
+        (CanMoveToPreciseTier(state, knot.k()) || !knot.exclusions().empty())) {
       // The codes also decide whether a row counts as displaced.
       if (knot.exclusions().empty()) MoveToPreciseTier(knot.k(), *state.mutable_model());
       knot.clear_exclusions();
@@ -362,12 +395,9 @@ absl::StatusOr<bool> RaiseCountsForWrittenRows(Samples samples, pb::CalibrationS
   const std::vector<uint32_t> ks = GetGateKs(state.model());
   std::vector<WrittenRecall> recalls(ks.size());
   for (int i = 0; i < std::ssize(ks); ++i) {
+    recalls[i] = SumWrittenNeighbors(samples, i);
     recalls[i].overall_recall = ComputeWeightedRecall(CollectOutcomes(samples, i)).mean;
-    for (const pb::QuerySample* sample : samples) {
-      recalls[i].neighbor_count += sample->curves(i).written_neighbor_count();
-      recalls[i].miss_count += sample->curves(i).written_miss_count();
-      recalls[i].misranked_count += sample->curves(i).written_misranked_count();
-    }
+    recalls[i].has_unusual_rows = HasUncheckedWrittenRegion(state.model(), ks[i]);
   }
   const double target = state.report().promise().target();
   const double total_factor = std::max(1.0, state.written_count_factor());
@@ -415,6 +445,9 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
                                  QueryEvaluator& evaluator, pb::QuerySample& sample) {
   const std::vector<uint32_t> ks = GetGateKs(model.proto());
   for (size_t i = 0; i <= ks.size(); ++i) sample.add_curves();
+  for (const uint64_t id : evaluator.ListNearestIds(kComparedNeighborCount)) {
+    sample.add_nearest_ids(id);
+  }
   // The largest k comes first, so that most lists are fetched in one batch.
   for (int i = std::ssize(ks) - 1; i >= 0; --i) {
     pb::RecallCurve& curve = *sample.mutable_curves(i);
@@ -423,6 +456,7 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
     curve.add_routing_bytes(GetThreadScannedCentroidBytes() - start_bytes);
     curve.set_denied_count(answer.excluded_count);
     AddOutcome(evaluator.ScoreAnswer(ks[i], answer), curve);
+    curve.set_near_region_mask(evaluator.FindNearRegions(ks[i], model, answer));
     RETURN_IF_ERROR(MeasureWrittenNeighbors(ks[i], model, answer, written_ids, evaluator, curve));
   }
   for (const uint32_t k : GetKsBelowRange(model.proto())) {
@@ -459,6 +493,10 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
   const pb::RecallPromise& promise = state.report().promise();
   report.set_query_count(state.query_count());
   const std::vector<uint32_t> ks = GetGateKs(state.model());
+  if (!state.has_checked_regions()) {
+    state.set_has_checked_regions(true);
+    if (ChooseCheckedRegions(samples, ks, *state.mutable_model())) return false;
+  }
   report.set_max_refused_k(FindMaxRefusedK(samples, state, std::ssize(ks) + 1));
   // The queries that request a k below the range may be a small share of `samples`.
   const auto below_range_samples =
@@ -476,19 +514,21 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
         CheckDenialStrata(promise, ks[i], samples, i, attempt.can_add_bits);
     absl::StatusOr<pb::RecallAtK> result =
         CheckRecallAtK(promise, ks[i], CollectOutcomes(samples, i));
-    if (ks[i] >= state.model().tier_limits().min_compact_k() && MayLeaveCompactTier(state, ks[i]) &&
-        (!denial_status.ok() || !result.ok() ||
-         (state.gate_retry_count() >= kMaxCompactRetryCount &&
-          !CheckMeasuredRecall(promise, *result).ok()))) {
+    if (CanMoveToPreciseTier(state, ks[i]) && (!denial_status.ok() || !result.ok() ||
+                                               (state.gate_retry_count() >= kMaxCompactRetryCount &&
+                                                !CheckMeasuredRecall(promise, *result).ok()))) {
       MoveToPreciseTier(ks[i], *state.mutable_model());
       has_passed = false;
       continue;
     }
     RETURN_IF_ERROR(denial_status);
     if (!result.ok()) {
-      if (!DisableInterpolation(ks[i], *state.mutable_model())) return result.status();
-      has_passed = false;
-      continue;
+      if (DisableInterpolation(ks[i], *state.mutable_model())) {
+        has_passed = false;
+        continue;
+      }
+      ASSIGN_OR_RETURN(result,
+                       CheckRecallAtK(promise, ks[i], CollectUncorrelatedOutcomes(samples, i)));
     }
     ReportRoutingBytes(samples, i, *result);
     *report.add_results() = *std::move(result);
@@ -497,12 +537,25 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
   ASSIGN_OR_RETURN(
       const bool has_deep_shortfall,
       HasExclusionShortfall(state, ks.front(), GetMaxExcludedCount(promise, state.vector_count()),
-                            CollectOutcomes(samples, std::ssize(ks))));
+                            attempt.is_last ? CollectUncorrelatedOutcomes(samples, std::ssize(ks))
+                                            : CollectOutcomes(samples, std::ssize(ks))));
   has_exclusion_shortfall |= has_deep_shortfall;
   if (!has_passed) return false;
 
+  std::vector<pb::RecallAtK> rows =
+      FindFrequentQueryShortfalls(samples, state.model(), ks, promise.target());
+  std::ranges::copy(FindRemovedRegionShortfalls(samples, state.model(), ks, promise.target()),
+                    std::back_inserter(rows));
+  for (const pb::RecallAtK& row : std::views::reverse(rows)) {
+    if (state.gate_retry_count() < kMaxCompactRetryCount || !CanMoveToPreciseTier(state, row.k())) {
+      continue;
+    }
+    MoveToPreciseTier(row.k(), *state.mutable_model());
+    return false;
+  }
+  rows.insert(rows.end(), report.results().begin(), report.results().end());
   std::set<uint32_t> raised_knot_indices;
-  for (const pb::RecallAtK& row : report.results()) {
+  for (const pb::RecallAtK& row : rows) {
     absl::Status status = CheckMeasuredRecall(promise, row);
     if (status.ok()) continue;
     if (!can_retry) return status;

@@ -41,6 +41,7 @@ class GateRoundTest : public testing::Test {
       if (pointers.size() < denied_counts_.size()) {
         sample.mutable_curves(curve_index)->set_denied_count(denied_counts_[pointers.size()]);
       }
+      if (pointers.size() < near_duplicate_count_) sample.add_nearest_ids(7);
       pointers.push_back(&sample);
     }
     return ApplyGate(pointers, attempt_, state_);
@@ -50,6 +51,8 @@ class GateRoundTest : public testing::Test {
   CalibrationAttempt attempt_;
   // The first this many queries have the same vector.
   size_t repeat_count_ = 0;
+  // The first this many queries have the same nearest row.
+  size_t near_duplicate_count_ = 0;
   // Of the first queries.
   std::vector<uint32_t> denied_counts_;
 };
@@ -85,6 +88,14 @@ TEST_F(GateRoundTest, RetriesIfOnlyAFrequentQueryIsFarBelowTheTarget) {
   EXPECT_THAT(ApplyGateToRecalls(400, 0.6F, 0.95F),
               IsError(absl::StatusCode::kFailedPrecondition, "fails the recall gate"));
   repeat_count_ = 400;
+  EXPECT_FALSE(ApplyGateToRecalls(400, 0.6F, 0.95F).value());
+  EXPECT_GT(state_.model().knots(0).max_list_count(), 64);
+}
+
+TEST_F(GateRoundTest, RetriesIfOnlyQueriesWithTheSameNeighborsAreFarBelowTheTarget) {
+  near_duplicate_count_ = 400;
+  EXPECT_THAT(ApplyGateToRecalls(800, 0.6F, 0.95F),
+              IsError(absl::StatusCode::kFailedPrecondition, "fails the recall gate"));
   EXPECT_FALSE(ApplyGateToRecalls(400, 0.6F, 0.95F).value());
   EXPECT_GT(state_.model().knots(0).max_list_count(), 64);
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "index/kernels/distance_ties.h"
+#include "index/query/changed_regions.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -67,6 +68,19 @@ absl::StatusOr<LocalAnswer> QueryEvaluator::SearchPreciseLists(size_t k, size_t 
 SearchOutcome QueryEvaluator::ScoreAnswer(size_t k, const LocalAnswer& answer) const {
   return {.list_count = static_cast<uint32_t>(answer.scanned_list_count),
           .recall = static_cast<float>(scorer_.ComputeRecall(answer.ids, k))};
+}
+
+uint64_t QueryEvaluator::FindNearRegions(size_t k, const ProbeModel& model,
+                                         const LocalAnswer& answer) const {
+  if (answer.distances.empty()) return 0;
+  const QuerySpec query = MakeQuery(k);
+  uint64_t mask = 0;
+  for (int index = 0; const pb::ChangedRegion& region : model.proto().changed_regions()) {
+    const bool is_near =
+        IsNearRegion(region, codec().ToProto().metric(), query, answer.distances.back());
+    mask |= uint64_t{is_near} << index++;
+  }
+  return mask;
 }
 
 std::vector<uint64_t> QueryEvaluator::ListNearestIds(size_t count) const {

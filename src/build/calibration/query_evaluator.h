@@ -65,6 +65,9 @@ class QueryEvaluator {
 
   SearchOutcome ScoreAnswer(size_t k, const LocalAnswer& answer) const;
 
+  // The pb::RecallCurve::near_region_mask of `answer`, that of `model` at `k`.
+  uint64_t FindNearRegions(size_t k, const ProbeModel& model, const LocalAnswer& answer) const;
+
   // The ids of the first `count` exact neighbors.
   std::vector<uint64_t> ListNearestIds(size_t count) const;
 

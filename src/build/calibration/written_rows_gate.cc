@@ -19,19 +19,25 @@ constexpr size_t kMisrankedDepth = 100;
 // The share of the allowed misses that the codes may cause.
 constexpr double kMaxMisrankedRatio = 0.75;
 
-double GetUpperBound(double count) { return count + kStandardErrorCount * std::sqrt(count); }
+double GetUpperBound(double count, const WrittenRecall& recall) {
+  return count + kStandardErrorCount * std::sqrt(recall.variance_ratio * count);
+}
 
 // The upper bound of the misses, as a multiple of those that `target` allows.
 double ComputeMissRatio(double target, double miss_count, const WrittenRecall& recall) {
   if (miss_count == 0) return 0;
-  return GetUpperBound(miss_count) / ((1 - target) * recall.neighbor_count);
+  return GetUpperBound(miss_count, recall) / ((1 - target) * recall.neighbor_count);
 }
 
 // The written rows are missed significantly more often than others, and may be below `target`.
+// Unusual ones must reach it in the measurement itself.
 bool HasShortfall(double target, const WrittenRecall& recall) {
+  if (recall.has_unusual_rows && recall.miss_count > 1 + (1 - target) * recall.neighbor_count) {
+    return true;
+  }
   const double expected_miss_count =
       std::max(0.0, 1 - recall.overall_recall) * recall.neighbor_count;
-  return recall.miss_count > 1 + GetUpperBound(expected_miss_count) &&
+  return recall.miss_count > 1 + GetUpperBound(expected_miss_count, recall) &&
          ComputeMissRatio(target, recall.miss_count, recall) > 1;
 }
 
@@ -59,6 +65,27 @@ absl::Status MeasureWrittenNeighbors(uint32_t k, const ProbeModel& model, const 
   return absl::OkStatus();
 }
 
+WrittenRecall SumWrittenNeighbors(std::span<const pb::QuerySample* const> samples,
+                                  int curve_index) {
+  WrittenRecall recall;
+  for (const pb::QuerySample* sample : samples) {
+    const pb::RecallCurve& curve = sample->curves(curve_index);
+    recall.neighbor_count += curve.written_neighbor_count();
+    recall.miss_count += curve.written_miss_count();
+    recall.misranked_count += curve.written_misranked_count();
+  }
+  if (recall.miss_count == 0) return recall;
+  const double miss_rate = recall.miss_count / recall.neighbor_count;
+  double variance = 0;
+  for (const pb::QuerySample* sample : samples) {
+    const pb::RecallCurve& curve = sample->curves(curve_index);
+    const double residual = curve.written_miss_count() - miss_rate * curve.written_neighbor_count();
+    variance += residual * residual;
+  }
+  recall.variance_ratio = std::max(1.0, variance / recall.miss_count);
+  return recall;
+}
+
 bool DoWrittenRowsNeedBits(double target, const WrittenRecall& recall) {
   return HasShortfall(target, recall) && 2 * recall.misranked_count > recall.miss_count &&
          ComputeMissRatio(target, recall.misranked_count, recall) > kMaxMisrankedRatio;
@@ -73,8 +100,8 @@ std::vector<double> ChooseWrittenCountFactors(double target, double previous_fac
           recalls, [&](const WrittenRecall& recall) { return HasShortfall(target, recall); })) {
     return factors;
   }
-  // Doubling the growth so far bounds the number of rounds.
-  const double min_factor = std::clamp(previous_factor, kMinStepFactor, kMaxStepFactor);
+  // Steps that grow with the factor so far bound the number of rounds.
+  const double min_factor = std::clamp(std::sqrt(previous_factor), kMinStepFactor, kMaxStepFactor);
   for (size_t index = 0; index < recalls.size(); ++index) {
     const WrittenRecall& recall = recalls[index];
     // Misses fall about as fast as the lists grow, so the square root seldom overshoots.

@@ -27,7 +27,15 @@ struct WrittenRecall {
   double overall_recall = 0;
   // The misses that more lists cannot prevent.
   double misranked_count = 0;
+  // The variance of `miss_count` relative to that of independent misses; at least 1. The written
+  // neighbors of one query are often in the same lists, and then missed together.
+  double variance_ratio = 1;
+  // Some of the rows are unlike the others, so the overall recall says nothing about them.
+  bool has_unusual_rows = false;
 };
+
+// Sets the counts and `variance_ratio`.
+WrittenRecall SumWrittenNeighbors(std::span<const pb::QuerySample* const> samples, int curve_index);
 
 // Whether the written rows miss `target` because of their codes, as when they vary in directions to
 // which the codec gives few bits.

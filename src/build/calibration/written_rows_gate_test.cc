@@ -30,5 +30,27 @@ TEST(WrittenRowsGateTest, ShortfallAtOneKRaisesEachKWithoutEvidenceOfTheTarget) 
   EXPECT_THAT(ChooseFactors({{1e5, 10'100, 0.91}}), ElementsAre(Gt(1)));
 }
 
+TEST(WrittenRowsGateTest, TheMissesOfOneQueryAreCorrelated) {
+  // Of 100 queries with 10 written neighbors each, the first `query_count` miss 120 together.
+  const auto sum_neighbors = [](size_t query_count) {
+    std::vector<pb::QuerySample> samples(100);
+    std::vector<const pb::QuerySample*> pointers;
+    for (pb::QuerySample& sample : samples) {
+      pb::RecallCurve& curve = *sample.add_curves();
+      curve.set_written_neighbor_count(10);
+      curve.set_written_miss_count(pointers.size() < query_count ? 120 / query_count : 0);
+      pointers.push_back(&sample);
+    }
+    WrittenRecall recall = SumWrittenNeighbors(pointers, /*curve_index=*/0);
+    recall.overall_recall = 0.91;
+    return recall;
+  };
+  EXPECT_THAT(ChooseFactors({sum_neighbors(60)}), ElementsAre(Gt(1)));
+  WrittenRecall correlated = sum_neighbors(12);
+  EXPECT_THAT(ChooseFactors({correlated}), ElementsAre(1));
+  correlated.has_unusual_rows = true;
+  EXPECT_THAT(ChooseFactors({correlated}), ElementsAre(Gt(1)));
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -35,6 +35,7 @@ inline pb::ListTraining GetListTraining(const pb::VersionManifest& manifest) {
   training.set_vector_count(manifest.vector_count());
   const auto& rows = manifest.recall_report().results();
   *training.mutable_recall() = rows[rows.size() / 2];
+  *training.mutable_results() = rows;
   training.set_count_factor(1);
   return training;
 }

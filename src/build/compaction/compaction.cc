@@ -20,6 +20,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/verification/multiset_digest.h"
+#include "build/writes/region_search.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -349,7 +350,8 @@ class CompactionPlanner {
     return stage.Finish();
   }
 
-  StagePlan PlanRecallCheck(const StageOutput& previous, const StageOutput& measure) {
+  absl::StatusOr<StagePlan> PlanRecallCheck(const StageOutput& previous,
+                                            const StageOutput& measure) {
     StageBuilder stage(history_, pb::STAGE_CALIBRATE);
     pb::TaskInput& task =
         stage.AddTask(HasScaledCounts() ? pb::TASK_CHECK_RECALL : pb::TASK_SCALE_COUNTS);
@@ -357,6 +359,7 @@ class CompactionPlanner {
     AddBlobs(previous.blobs.Find(pb::BLOB_CALIBRATION_STATE), task);
     AddBlobs(previous.blobs.Find(pb::BLOB_LIST_TRAINING), task);
     AddBlobs(measure.blobs.GetAll(), task);
+    if (!HasScaledCounts()) RETURN_IF_ERROR(AddChangeSamples(history_, task));
     return stage.Finish();
   }
 

@@ -18,6 +18,7 @@
 #include "build/stages/calibration_validation.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/task/float_matrix.h"
+#include "build/writes/region_search.h"
 #include "storage/objects/store_index_source.h"
 #include "util/status_macros.h"
 
@@ -31,9 +32,6 @@ constexpr double kMaxReadGrowth = 1.25;
 constexpr std::array kCountFactors = {1.0, 1.1, 1.25};
 // The gate raises the counts by about 15% in this many attempts, and by far more in later ones.
 constexpr uint32_t kMaxGateRetryCount = 2;
-// New lists serve a few unusual rows no better than the copies of a compaction, so the gate may
-// raise the counts further for the written rows.
-constexpr double kMaxWrittenCountFactor = 8;
 // Fewer upserted rows among the exact neighbors leave a standard error above 0.005.
 constexpr uint64_t kMinUpsertedNeighborCount = 3600;
 
@@ -138,6 +136,30 @@ RecallCheck FindWorstCheck(const StepAnswers& sample, std::span<const StepAnswer
   return std::ranges::min(checks, {}, &RecallCheck::GetSurplus);
 }
 
+// Returns OUT_OF_RANGE if the gate has left `state` with more reads than new lists would justify.
+absl::Status CheckReadGrowth(const pb::CalibrationState& state, const pb::ListTraining& training) {
+  if (state.gate_retry_count() > kMaxGateRetryCount) {
+    return absl::OutOfRangeError("the recall gate keeps raising the list counts");
+  }
+  if (state.written_count_factor() > kMaxReadGrowth) {
+    return absl::OutOfRangeError(absl::StrFormat(
+        "the recall of the written rows would need over %g times the reads", kMaxReadGrowth));
+  }
+  auto trained_rows = training.results();
+  *trained_rows.Add() = training.recall();
+  // The report has no rows until the gate has passed.
+  for (const pb::RecallAtK& row : state.report().results()) {
+    const auto trained = std::ranges::find(trained_rows, row.k(), &pb::RecallAtK::k);
+    if (trained != trained_rows.end() &&
+        row.reads_mean() > kMaxReadGrowth * trained->reads_mean()) {
+      return absl::OutOfRangeError(absl::StrFormat(
+          "a query with k=%d would read %.1f lists, over %g times the %.1f of the trained ones",
+          row.k(), row.reads_mean(), kMaxReadGrowth, trained->reads_mean()));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status RunSearchLiveRowsTask(TaskContext& context) {
@@ -232,6 +254,7 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
     const double factor =
         std::lerp(kCountFactors[std::max(index - 1, 0)], kCountFactors[index], position);
     *state.mutable_model() = ScaleModel(factor, training, state.model());
+    RETURN_IF_ERROR(SetChangedRegions(context, /*keeps_lists=*/true, *state.mutable_model()));
     training.set_count_factor(factor);
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
     return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, state);
@@ -247,20 +270,15 @@ absl::Status RunCheckRecallTask(TaskContext& context) {
                    context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
   RETURN_IF_ERROR(ValidateRoundSamples(state, samples));
   const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationRound(state, samples);
-  if (next.ok() && next->gate_retry_count() <= kMaxGateRetryCount &&
-      next->written_count_factor() <= kMaxWrittenCountFactor) {
-    ASSIGN_OR_RETURN(auto training, context.ReadMessage<pb::ListTraining>(pb::BLOB_LIST_TRAINING));
-    if (next->round() == pb::CALIBRATION_ROUND_DONE && next->written_count_factor() > 1) {
-      // New lists would need these reads too, so they must not cause the next compaction to train.
-      pb::RecallAtK& trained = *training.mutable_recall();
-      trained.set_reads_mean(trained.reads_mean() * next->written_count_factor());
-    }
-    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
-    return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, *next);
+  ASSIGN_OR_RETURN(const auto training,
+                   context.ReadMessage<pb::ListTraining>(pb::BLOB_LIST_TRAINING));
+  if (const absl::Status status = next.ok() ? CheckReadGrowth(*next, training) : next.status();
+      !status.ok()) {
+    context.summary().set_retraining_reason(status.message());
+    return absl::OkStatus();
   }
-  context.summary().set_retraining_reason(
-      next.ok() ? "the recall gate keeps raising the list counts" : next.status().message());
-  return absl::OkStatus();
+  RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
+  return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, *next);
 }
 
 }  // namespace flashvec

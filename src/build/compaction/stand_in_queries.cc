@@ -9,7 +9,7 @@
 #include "build/space/row_sample.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/task/float_matrix.h"
-#include "index/kernels/exact_search.h"
+#include "build/writes/region_search.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
 
@@ -17,7 +17,6 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMaxTestedRowCount = 4096;
-// In samples of equal size, this many nearest rows are upserted by chance once in 65,536 cases.
 constexpr size_t kTopicNeighborCount = 16;
 // At most one in this many rows of the new topics is held out for the recall check.
 constexpr size_t kTopicRowsPerStandIn = 4;
@@ -42,14 +41,11 @@ std::vector<uint32_t> FindNewTopicRows(MatrixView upserted, MatrixView retained)
   const MatrixView tested =
       upserted.SliceRows(0, std::min(upserted.row_count(), kMaxTestedRowCount));
   // The first is the row itself.
-  const GroundTruth near_upserted = SearchExactly(kL2, upserted, tested, kTopicNeighborCount + 1);
-  const GroundTruth near_retained = SearchExactly(kL2, retained, tested, 1);
+  const GroundTruth topics =
+      FindConcentratedRows(kL2, upserted, retained, tested, kTopicNeighborCount + 1);
   std::vector<uint32_t> rows;
   for (uint32_t row = 0; row < tested.row_count(); ++row) {
-    if (near_upserted[row].size() > kTopicNeighborCount &&
-        near_upserted[row].back().distance < near_retained[row][0].distance) {
-      rows.push_back(row);
-    }
+    if (!topics[row].empty()) rows.push_back(row);
   }
   return rows;
 }

@@ -21,6 +21,12 @@ constexpr double kNewTopicMissShare = 0.1;
 // Of a list's capacity.
 constexpr double kNewTopicListShare = 0.5;
 
+// The copies of an upserted row are less effective than trained ones, and must evict others unless
+// deletes have freed room. It gets up to the first share more, if those are at most the second
+// share of all copies. See journal/compaction.md.
+constexpr double kMaxExtraCopyShare = 0.25;
+constexpr double kMaxEvictedCopyShare = 0.01;
+
 // The mean number of copies of a row in the routed lists.
 double CountCopiesPerRow(const pb::VersionManifest& base) {
   double entry_count = 0;
@@ -55,7 +61,11 @@ absl::StatusOr<std::vector<RowEntries>> ChooseCopies(const TaskContext& context,
                                context, base,
                                context.blobs().Find(pb::BLOB_ROUTED_QUERIES, 0, kStandInBlockKey)));
   if (!routed.queries.empty()) {
-    add_proposals(ChooseCopiesByPrice(base.metric(), routed, rows, CountCopiesPerRow(base)));
+    const double upserted_share =
+        static_cast<double>(rows.row_count()) / share / static_cast<double>(base.vector_count());
+    const double factor = 1 + std::min(kMaxExtraCopyShare, kMaxEvictedCopyShare / upserted_share);
+    add_proposals(
+        ChooseCopiesByPrice(base.metric(), routed, rows, factor * CountCopiesPerRow(base)));
     for (RowEntries& row : entries) row.origin = EntryOrigin::kDemand;
   }
   return entries;

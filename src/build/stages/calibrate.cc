@@ -3,7 +3,8 @@
 #include <utility>
 #include <vector>
 
-#include <absl/log/log.h>
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
 
 #include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
@@ -15,6 +16,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
+#include "build/writes/region_search.h"
 #include "build/writes/written_ids.h"
 #include "index/codec_selection/codec_selection.h"
 #include "index/encoding/distance_resolution.h"
@@ -209,6 +211,7 @@ absl::StatusOr<StagePlan> PlanCalibrateStage(BuildHistory& history) {
   task.set_is_last_calibration_attempt(!can_skip_less && !can_raise_precision);
   AddBlobs(state_blob, task);
   AddBlobs(measure->blobs.Find(pb::BLOB_RECALL_SAMPLES), task);
+  RETURN_IF_ERROR(AddChangeSamples(history, task));
   // This may be the last stage of the build.
   AddBlob(snapshot, stage.AddTask(pb::TASK_CHECK_INPUTS));
   return stage.Finish();
@@ -219,13 +222,18 @@ absl::Status RunCalibrateTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const auto samples,
                    context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
   RETURN_IF_ERROR(ValidateRoundSamples(state, samples));
-  const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationTask(context, state, samples);
+  absl::StatusOr<pb::CalibrationState> next = FinishCalibrationTask(context, state, samples);
   if (absl::IsOutOfRange(next.status())) {
-    LOG(WARNING) << "calibration failed: " << next.status().message();
+    spdlog::warn("{}: calibration failed: {}", context.spec().object_prefix(),
+                 next.status().message());
     context.summary().set_unreachable_target(next.status().message());
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(next.status());
+  if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
+    RETURN_IF_ERROR(SetChangedRegions(context, /*keeps_lists=*/context.spec().has_base_manifest(),
+                                      *next->mutable_model()));
+  }
   return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, *next);
 }
 
@@ -233,11 +241,16 @@ absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_CALIBRATE));
   const BlobSpan state_blob = output->blobs.Find(pb::BLOB_CALIBRATION_STATE);
   if (state_blob.empty()) {
+    const std::string& reason = output->summaries[0].unreachable_target();
     ASSIGN_OR_RETURN(const bool can_skip_less, CanSkipLess(history));
-    if (can_skip_less) return PlanMeasureStage(history);
     ASSIGN_OR_RETURN(const bool can_raise_precision, CanRaisePrecision(history));
-    if (can_raise_precision) return PlanRaisePrecisionStage(history);
-    return absl::OutOfRangeError(output->summaries[0].unreachable_target());
+    if (!can_skip_less && !can_raise_precision) return absl::OutOfRangeError(reason);
+    ASSIGN_OR_RETURN(StagePlan plan,
+                     can_skip_less ? PlanMeasureStage(history) : PlanRaisePrecisionStage(history));
+    plan.warnings.push_back(absl::StrCat("calibration is repeated with ",
+                                         can_skip_less ? "more shards per query" : "more bits",
+                                         ", because ", reason));
+    return plan;
   }
   ASSIGN_OR_RETURN(const auto state,
                    ReadState(history.reader(), state_blob, history.spec(), history.layout()));

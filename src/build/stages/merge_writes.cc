@@ -19,6 +19,7 @@
 #include "build/task/stored_rows.h"
 #include "build/task/task_limits.h"
 #include "build/verification/multiset_digest.h"
+#include "build/writes/change_sample.h"
 #include "build/writes/written_ids.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -112,7 +113,7 @@ absl::StatusOr<VectorBatch> DecodeRoutedRows(const TaskContext& context, std::st
 
 // `base_written_ids` are the result of ReadWrittenIds for the rebuilt version.
 absl::Status MergeBucket(TaskContext& context, uint32_t bucket,
-                         std::span<const uint64_t> base_written_ids) {
+                         std::span<const uint64_t> base_written_ids, ChangeSampler& sampler) {
   ASSIGN_OR_RETURN(WriteOverlay overlay, ReadBucketWrites(context, bucket));
   ShuffleWriter retained_rows(context, pb::BLOB_RETAINED_ROWS);
   ShuffleWriter sample(context, pb::BLOB_SAMPLED_ROWS);
@@ -122,6 +123,7 @@ absl::Status MergeBucket(TaskContext& context, uint32_t bucket,
     AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_received_row_digest(),
                     rows.attribute_tuples);
     RETURN_IF_ERROR(SampleExportRows(context, rows, overlay, sample));
+    sampler.AddInputRows(rows, overlay);
     overlay.ApplyTo(rows);
     return WriteLiveRows(rows, bucket, retained_rows, context);
   };
@@ -136,7 +138,9 @@ absl::Status MergeBucket(TaskContext& context, uint32_t bucket,
   written_ids = SampleWrittenIds(std::move(written_ids), context.layout().merge_bucket_count());
   context.summary().mutable_written_ids()->Add(written_ids.begin(), written_ids.end());
   ShuffleWriter upserted_rows(context, pb::BLOB_UPSERTED_ROWS);
-  RETURN_IF_ERROR(WriteLiveRows(overlay.GetUpsertedRows(), bucket, upserted_rows, context));
+  const VectorBatch upserts = overlay.GetUpsertedRows();
+  sampler.AddUpsertedRows(upserts);
+  RETURN_IF_ERROR(WriteLiveRows(upserts, bucket, upserted_rows, context));
   return upserted_rows.Flush();
 }
 
@@ -287,8 +291,10 @@ absl::Status RunMergeWritesTask(TaskContext& context) {
                      ReadManifest(context.store(), context.spec().rebuilt_manifest()));
     ASSIGN_OR_RETURN(written_ids, ReadWrittenIds(context.store(), base));
   }
-  return context.ForEachKey(
-      [&](uint32_t bucket) { return MergeBucket(context, bucket, written_ids); });
+  ChangeSampler sampler(context, written_ids);
+  RETURN_IF_ERROR(context.ForEachKey(
+      [&](uint32_t bucket) { return MergeBucket(context, bucket, written_ids, sampler); }));
+  return sampler.WriteSample();
 }
 
 absl::StatusOr<pb::MultisetDigest> GetMergedRowDigest(BuildHistory& history) {

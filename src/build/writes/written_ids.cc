@@ -24,8 +24,10 @@ absl::StatusOr<std::vector<uint64_t>> ReadWrittenIds(ObjectStore& store,
   return std::vector<uint64_t>(sample.ids().begin(), sample.ids().end());
 }
 
+uint64_t HashWrittenId(uint64_t id) { return CombineHashes(kSampleSeed, id); }
+
 std::vector<uint64_t> SampleWrittenIds(std::vector<uint64_t> ids, uint32_t bucket_count) {
-  std::ranges::sort(ids, {}, [](uint64_t id) { return CombineHashes(kSampleSeed, id); });
+  std::ranges::sort(ids, {}, HashWrittenId);
   ids.resize(std::min(ids.size(), std::max<size_t>(1, kMaxSampleSize / bucket_count)));
   return ids;
 }

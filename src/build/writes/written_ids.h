@@ -17,6 +17,9 @@ namespace flashvec {
 absl::StatusOr<std::vector<uint64_t>> ReadWrittenIds(ObjectStore& store,
                                                      const pb::VersionManifest& manifest);
 
+// The hash by which the sample is drawn.
+uint64_t HashWrittenId(uint64_t id);
+
 // Returns the share of the sample that one of `bucket_count` merge buckets with `ids` contributes.
 std::vector<uint64_t> SampleWrittenIds(std::vector<uint64_t> ids, uint32_t bucket_count);
 

@@ -8,6 +8,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
+#include "index/query/changed_regions.h"
 #include "index/query/filter_model.h"
 #include "index/query/probe_features.h"
 #include "index/query/query_anchors.h"
@@ -268,6 +269,13 @@ absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
   }
   if (!std::ranges::all_of(proto.filter_knots(), IsValidFilterKnot)) {
     return absl::InvalidArgumentError("the probe model has a malformed filter knot");
+  }
+  const auto is_valid_region = [&](const pb::ChangedRegion& region) {
+    return region.row_count() > 0 && std::ranges::all_of(region.sample(), is_in_range);
+  };
+  if (std::cmp_greater(proto.changed_regions_size(), kMaxChangedRegionCount) ||
+      !std::ranges::all_of(proto.changed_regions(), is_valid_region)) {
+    return absl::InvalidArgumentError("the probe model has malformed changed_regions");
   }
   return ProbeModel(proto);
 }

@@ -8,6 +8,7 @@
 #include <absl/log/check.h>
 
 #include "index/attributes/code_filter.h"
+#include "index/query/changed_regions.h"
 #include "index/query/displacement.h"
 #include "index/query/list_tier.h"
 #include "index/query/request_merge.h"
@@ -37,6 +38,7 @@ constexpr double kInformedErrorCount = 3;
 
 constexpr double kMinListGrowth = 2;
 constexpr double kMaxListGrowth = 8;
+constexpr double kChangedRegionListGrowth = 4;
 // Shares of the allowed miss rate. A query changes to the precise lists if the codes take more than
 // the first, and reads no further lists for less than the second.
 constexpr double kMaxCodeMissShare = 0.6;
@@ -289,7 +291,8 @@ bool QueryPlan::MayBeDisplaced() {
 }
 
 bool QueryPlan::IsInformed() const {
-  return state_.scan_step_count > 1 && !state_.has_raised_k && !planner_.doubles_lists();
+  return state_.scan_step_count > 1 && !state_.has_raised_k && !planner_.doubles_lists() &&
+         !state_.is_near_changed_region;
 }
 
 double QueryPlan::GetMissingResultFactor() const {
@@ -350,6 +353,7 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
   }
   const bool has_new_probe_k = PlanForRemovedIds(demand) || state_.has_raised_k;
   state_.spare_result_count = std::max(state_.spare_result_count, 2 * state_.planned_removed_count);
+  if (PlanForChangedRegion(demand)) return true;
   const bool has_few_removed_ids = answer_.excluded_count <= k / kResultsPerAppendedRemoval;
   if (state_.checks == Checks::kNone && query_.filter == nullptr && has_few_removed_ids &&
       !is_short && answer_.unproven_shards.empty()) {
@@ -406,6 +410,27 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
   state_.spare_result_count =
       std::max(state_.spare_result_count,
                std::min(spare_count, eligibility_->GetMaxRemovedCount()) + kFurtherResultCount);
+  return true;
+}
+
+// Calibration says nothing about such a query, so it starts again with the lists of an outlier. The
+// results of a written region are often a few dense ones at the end of the answer. The codes then
+// misrank a far larger share of them than of all results, which is what a query can estimate.
+bool QueryPlan::PlanForChangedRegion(ListDemand& demand) {
+  if (state_.is_near_changed_region || answer_.ids.empty()) return false;
+  const pb::ChangedRegion* region =
+      FindCheckedRegion(routing_.probe_model->proto(), routing_.router->metric(), query_,
+                        answer_.distances.back() + GetDistanceOffset());
+  if (region == nullptr) return false;
+  state_.is_near_changed_region = true;
+  state_.checks = Checks::kListsAndCodes;
+  state_.measures_scans = true;
+  if (!region->is_removed() && CanUsePreciseLists()) {
+    SwitchToPreciseLists(demand);
+    return true;
+  }
+  GrowLists(kChangedRegionListGrowth, demand);
+  scans_.Clear();
   return true;
 }
 
@@ -557,7 +582,8 @@ size_t QueryPlan::CountPreciseLists() const {
 
 void QueryPlan::SwitchToPreciseLists(ListDemand& demand) {
   size_t list_count = CountPreciseLists();
-  if (list_count == 0 || query_.filter != nullptr || planner_.IsUnsampled()) {
+  if (list_count == 0 || query_.filter != nullptr || planner_.IsUnsampled() ||
+      state_.is_near_changed_region) {
     GrowLists(kMaxListGrowth, demand);
     const size_t row_count = kPreciseRowsPerResult * (query_.k + state_.planned_removed_count);
     list_count = std::max({list_count, demand.min_list_count,
@@ -566,7 +592,7 @@ void QueryPlan::SwitchToPreciseLists(ListDemand& demand) {
   }
   demand.min_list_count = list_count;
   // The next plan and its scans determine the checks of this tier.
-  state_.checks = Checks::kNone;
+  state_.checks = state_.is_near_changed_region ? Checks::kListsAndCodes : Checks::kNone;
   routing_.has_distance_errors = routing_.precise_codec->encoding() != kRawEncoding;
   demand.uses_precise_lists = true;
   scans_.Clear();

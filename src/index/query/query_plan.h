@@ -138,6 +138,8 @@ class QueryPlan {
     // Whether the scans report all that EstimateMissRates needs.
     bool measures_scans = false;
     bool has_fixed_lists = false;
+    // See changed_regions.h.
+    bool is_near_changed_region = false;
     // Whether the lists were chosen for a smaller k, or are not all read or checked.
     bool has_raised_k = false;
     double added_miss_rate = 0;
@@ -173,6 +175,7 @@ class QueryPlan {
   double GetMissingResultFactor() const;
   // These return whether the query needs another batch, and if so raise `demand`.
   bool PlanNextBatch(ListDemand& demand);
+  bool PlanForChangedRegion(ListDemand& demand);
   bool PlanForRemovedIds(ListDemand& demand);
   bool PlanForMisses(const MergedResult& sample, ListDemand& demand);
   void GrowLists(double factor, ListDemand& demand) const;
