@@ -22,6 +22,6 @@ After 1,600 upserts into 40,000 `tower` rows, at k = 50:
 | 2 times | 0.978 | 24.9 | New lists |
 | 3 times | New lists | | |
 
-**Cost.** A compaction that used to exceed the limit now costs a whole build. In that series every third one did, with 4% of pure inserts each.
+**Cost.** A compaction that used to exceed the limit now costs a whole build. In that series the third batch of 4% needed new lists.
 
 **Tests.** `test_the_recall_of_written_rows_does_not_multiply_the_reads`, `WrittenRowsGateTest.TheMissesOfOneQueryAreCorrelated`.
