@@ -11,7 +11,7 @@ from test_versions_with_writes import ROW_COUNT, start_mirrored_index
 
 # Only the RAM of the writes starts a compaction.
 SMALL_BUDGET = {"node.write_memory_mb": 4, "controller.compaction_changed_share": 100}
-# The RAM of one upsert of all rows is 260 KB.
+# The controller estimates the RAM of one upsert of all rows at 260 KB.
 CALLS_PER_BUDGET = 16
 
 
@@ -89,7 +89,7 @@ def test_correction_does_not_delay_a_compaction_and_is_published(start_index, ar
 def test_stored_version_is_published_after_writes_beyond_the_budget(start_index):
     index = start_index(SMALL_BUDGET)
     index.build_version(no_publish=True, **index.export_rows())
-    replace_all_rows(index, CALLS_PER_BUDGET * 3 // 2)
+    replace_all_rows(index, CALLS_PER_BUDGET * 5 // 2)
     index.cluster.run("publish", "items", 2)
     serving = index.get_versions()["serving"]
     assert serving["replaced_versions"][0] == serving["summary"]["input_version"] == 2

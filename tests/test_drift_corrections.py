@@ -1,6 +1,7 @@
 """Every shortfall that an audit detects is corrected, and a healthy index raises no alarm."""
 
 import itertools
+import time
 
 import numpy as np
 import pytest
@@ -37,6 +38,10 @@ def test_topic_with_few_distinct_queries_is_corrected(start_cluster, tmp_path, h
     wait_until(lambda: measure_recalls(client, base, topic, 30)[0].mean() >= TARGET, timeout=300)
     assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 300), 30)[0], 30)
     assert ("recalibrates version 1" in cluster.read_log("controller0")) == has_query_sample
+
+    client.delete("items", [len(base)])
+    cluster.run("rebuild", "items")
+    assert measure_recalls(client, base, topic, 30)[0].mean() >= TARGET
 
 
 @pytest.mark.parametrize("obstacle", ["as_of_revision", "rollback", "compactions"])
@@ -109,9 +114,13 @@ def test_searches_with_several_vectors_raise_no_alarm_among_written_rows(start_c
 def test_few_live_queries_do_not_replace_a_larger_stored_sample(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=2, settings={"node.queries_per_recall_audit": 0})
     random = np.random.default_rng(1)
-    base, sample, traffic = np.split(generate_mix(random, 0, 7400), [3000, 7000])
+    base, sample, traffic = np.split(generate_mix(random, 0, 44_400), [40_000, 44_000])
     build_and_delete_input(cluster, tmp_path, base, sample, k_range=f"{K}:{K}", encoding="raw")
     count = cluster.get_versions_by_state("items")["serving"]["summary"]["recall"]["query_count"]
-    cluster.connect().search_batch("items", traffic, K, timeout=60)
+    client = cluster.connect()
+    for query in traffic:
+        client.search("items", query, K, timeout=60)
+        # A node samples every request only up to 1,000 per second.
+        time.sleep(0.002)
     rebuild = cluster.run_json("rebuild", "items", retrain=True)
     assert rebuild["summary"]["recall"]["query_count"] >= 0.9 * count

@@ -93,10 +93,9 @@ void DriftCorrector::TrackVersion(const v1::VersionInfo& version) {
   if (GetOriginalVersion(std::exchange(version_, version)) == original_version) return;
   detection_time_.reset();
   next_step_.reset();
-  const bool is_own_build = std::exchange(build_version_, 0) == original_version;
-  is_version_corrected_ = is_own_build && started_step_ != Step::kShortfallRegion;
+  has_failed_in_outage_ = false;
   // Any other build may have new data, or another embedding space.
-  if (!is_own_build) backoff_.ClearCorrections();
+  if (std::exchange(build_version_, 0) != original_version) backoff_.ClearCorrections();
 }
 
 void DriftCorrector::TrackViolation(const std::optional<RecallViolation>& violation) {
@@ -110,7 +109,8 @@ void DriftCorrector::TrackViolation(const std::optional<RecallViolation>& violat
   spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_.version(),
                index_, version_.summary().recall().target(), violation->description);
   detection_time_ = Clock::now();
-  if (std::exchange(is_version_corrected_, false) && !backoff_.HasExpired(*detection_time_) &&
+  // The next correction may be hours away.
+  if (!backoff_.HasExpired(*detection_time_) &&
       backoff_.HasRepeatedCorrection(violation_.queries)) {
     next_step_ = Step::kShortfallRegion;
   }
@@ -148,6 +148,10 @@ absl::Status DriftCorrector::FollowStartedBuild() {
     next_step_ = Step::kShortfallRegion;
   } else if (IsOutage(code)) {
     backoff_.RecordOutage();
+    // A task that always exceeds the workers' memory fails with the same codes.
+    if (build->state() == v1::BUILD_STATE_FAILED && std::exchange(has_failed_in_outage_, true)) {
+      next_step_ = Step::kShortfallRegion;
+    }
   } else if (started_step_ == Step::kRecalibration && build->state() == v1::BUILD_STATE_FAILED) {
     // New lists also help if the gate refuses, or if the old ones were trained on most live
     // queries. A stored version has passed the gate, and only its publication was refused.

@@ -66,9 +66,8 @@ class DriftCorrector {
   Step started_step_ = Step::kRecalibration;
   // The rest of the last correction, which need not wait for the backoff.
   std::optional<Step> next_step_;
-  // A recalibration or rebuild of this corrector produced `version_`, and no violation has
-  // followed.
-  bool is_version_corrected_ = false;
+  // Whether a build for `version_` has failed with an error that may be transient.
+  bool has_failed_in_outage_ = false;
   CorrectionBackoff backoff_;
 };
 

@@ -625,6 +625,15 @@ TEST_F(ReconcilerTest, StoredBuildsDoNotExpireACorrectionThatIsBeingCompacted) {
   EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(compaction, 4));
 }
 
+TEST_F(ReconcilerTest, ACompactionDoesNotExpireBeforeItRequestsItsPublication) {
+  PublishVersions(2);
+  const uint64_t compaction =
+      RegisterVersion({.rebuilt_version = 1, .compacted_version = 1, .has_build_log_entry = true});
+  for (int count = 0; count < 4; ++count) RegisterVersion({.recalibrated_version = 2});
+  RunRound();
+  EXPECT_OK(PublishAutomatically(compaction));
+}
+
 TEST_F(ReconcilerTest, UnloadStopsABuildThatIsBeingCompacted) {
   PublishVersions(1);
   const uint64_t build = RegisterVersion({.has_build_log_entry = true});

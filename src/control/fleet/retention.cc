@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -19,16 +20,19 @@ namespace {
 // builds have started.
 constexpr uint64_t kDeletedTagRetentionBuildCount = 1000;
 
-// For each model tag, the last build from input files and the last correction, or 0 once its runner
-// has requested the publication. Until then, it may be compacting the version.
+// The last build from input files and the last correction of each model tag, and the last
+// compaction of each loaded version; 0 for one whose runner has requested the publication. Until
+// then, the runner may be compacting its version or waiting for another to load.
 std::vector<uint64_t> ListVersionsBeforePublication(const pb::IndexRecord& index) {
-  std::map<std::pair<std::string, bool>, uint64_t> last_versions;
+  const std::vector<uint64_t> loaded_versions = ListLoadedVersions(index);
+  std::map<std::tuple<std::string, bool, uint64_t>, uint64_t> last_versions;
   for (const pb::BuildLogEntry& build : index.build_log()) {
     const auto entry = index.versions().find(build.version());
     if (!build.should_publish() || entry == index.versions().end()) continue;
     const pb::VersionRecord& record = entry->second;
-    if (record.compacted_version() != 0) continue;
-    last_versions[{record.summary().model_tag(), IsDerivedVersion(record)}] =
+    const uint64_t base = record.compacted_version();
+    if (base != 0 && std::ranges::count(loaded_versions, base) == 0) continue;
+    last_versions[{record.summary().model_tag(), IsDerivedVersion(record), base}] =
         record.was_publication_requested() ? 0 : build.version();
   }
   const auto versions = std::views::values(last_versions);
