@@ -17,7 +17,9 @@ An older record alone is no evidence, because the guarantees cover a restore of 
 operator. The manifests must agree with the older record too.
 
 The check precedes every deletion and every replacement of the stored record, so it also covers a leader that keeps
-running. It cannot see a copy that is still in progress, so the runbook stops the controllers.
+running. It first ran once for each collection, and a test that swapped the store under a paused leader then lost objects
+to the collection in progress. It now follows each listing of garbage. It still cannot see a copy that is in progress, or
+a swap between itself and the deletion, so the runbook stops the controllers.
 
 ## Resolution
 

@@ -110,6 +110,9 @@ def test_restored_backup_is_kept_until_it_is_adopted(start_cluster, other_fault)
 
     with expect_no_denied_id(index):
         if other_fault == "running_leader":
+            # No check can stop a deletion that has begun, so those of the drop have to end first.
+            wait_until(lambda: not list(cluster.directory.glob("store/builds/ads/*")))
+            wait_until(lambda: not list(cluster.directory.glob("store/log/ads/segments/*")))
             shutil.copytree(cluster.directory / "backup", cluster.directory / "restored")
             cluster.pause("controller0")
             (cluster.directory / "store").rename(cluster.directory / "lost-store")
@@ -127,7 +130,7 @@ def test_restored_backup_is_kept_until_it_is_adopted(start_cluster, other_fault)
 
         output = run_runbook_commands(cluster, ADOPTION_COMMANDS)
         assert "Index ads was dropped after the backup" in output
-        wait_until(lambda: index.get_served_version() == 1)
+        assert index.get_served_version() == 1
         index.live_ids = backed_up_ids
         revision = index.delete_row(2)
         assert revision > lost_revision
@@ -141,6 +144,24 @@ def test_restored_backup_is_kept_until_it_is_adopted(start_cluster, other_fault)
     cluster.restart("node0")
     index.check_rows(revision)
     assert not re.search("items|ads", str(cluster.get_status()["warnings"]))
+
+
+def test_backup_from_before_the_trimming_of_its_log_is_served(start_cluster):
+    index = start_index(start_cluster, {"controller.write_retention_s": 1})
+    cluster = index.cluster
+    back_up_store(cluster)
+    backed_up_ids = set(index.live_ids)
+    revision = compact_index(index)
+    admin = cluster.connect_admin()
+    wait_until(lambda: admin.get_index("items").trimmed_revision >= revision)
+    restart_processes(
+        cluster, ["controller0", "worker0"], lambda: run_runbook_commands(cluster, COPY_COMMANDS)
+    )
+
+    run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    assert index.get_served_version() == 1
+    index.live_ids = backed_up_ids
+    index.check_rows(index.delete_row(2))
 
 
 def test_adoption_unpublishes_an_index_that_the_backup_lacks(start_cluster):

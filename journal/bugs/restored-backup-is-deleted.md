@@ -12,7 +12,7 @@ directories reused epochs.
 `adopt-store` has reconciled the catalog. That command keeps the denylists, and always advances the counters.
 
 **Cost.** One more change of the index record for each version that is added or removed. Each garbage collection lists
-the stored catalog once more, and the stored record of each index with writes three times.
+the stored catalog once more, and an index's stored record before each deletion or trimming.
 
 **Tests.** `test_restored_backup_is_kept_until_it_is_adopted`,
 `test_adoption_advances_the_counters_of_restored_state_directories`.

@@ -391,21 +391,24 @@ absl::StatusOr<LogRange> LogLeader::ReadRange(const std::string& index) {
 }
 
 absl::StatusOr<v1::RepairLogResponse> LogLeader::RepairLog(const std::string& index,
-                                                           bool accepts_backup) {
+                                                           const pb::IndexRecord* backup) {
   ASSIGN_OR_RETURN(const uint64_t term, catalog_->GetTerm());
   v1::RepairLogResponse response;
   response.set_revision(catalog_->GetIndexRecord(index)->min_revision());
   if (!catalog_->GetIndexRecord(index)->has_writes()) return response;
   ASSIGN_OR_RETURN(Log* const log, LockAndGetLog(index));
-  if (!accepts_backup) RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
+  if (backup == nullptr) RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
   std::unique_lock writer_lock(log->writer_mutex);
   RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
   writer_lock.unlock();
 
   // The record is read later, so trimming cannot have passed its trimmed revision.
   ASSIGN_OR_RETURN(const uint64_t start_revision, log->stored.FindStartRevision());
-  const uint64_t first_revision =
+  uint64_t first_revision =
       FindFirstNeededRevision(*catalog_->GetIndexRecord(index), start_revision);
+  if (backup != nullptr) {
+    first_revision = std::min(first_revision, FindFirstNeededRevision(*backup, start_revision));
+  }
   ASSIGN_OR_RETURN(const FilledGaps gaps, FillGaps(log->stored, first_revision, term));
 
   writer_lock.lock();
@@ -508,9 +511,9 @@ absl::Status LogLeader::DiscardRecordsIfDropped(const std::string& index) {
   // The index may have been created and written while this thread waited.
   const std::optional<uint64_t> dropped_version = find_dropped_version();
   if (!dropped_version) return absl::OkStatus();
-  RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
   ASSIGN_OR_RETURN(const LogEnd end, FindEnd(*log, *catalog_->GetIndexRecord(index)));
   if (dropped_version == log->discarded_version && end.loss.ok()) return absl::OkStatus();
+  RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
   RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
   RETURN_IF_ERROR(log->writer->DiscardRecords(restart_revision));
   log->discarded_version = dropped_version;

@@ -88,8 +88,10 @@ class LogLeader {
   // Like ReadLogRange, but includes a lost end if its extent is known, and notes the head, which
   // may become a base revision. `index` has writes. Blocks.
   absl::StatusOr<LogRange> ReadRange(const std::string& index);
-  // See AdminService. `accepts_backup` skips LogCatalog::CheckStoreIsCurrent. Blocks.
-  absl::StatusOr<v1::RepairLogResponse> RepairLog(const std::string& index, bool accepts_backup);
+  // See AdminService. Unless it is null, `backup` is the record in a store that is being adopted,
+  // whose versions also need their writes. Blocks.
+  absl::StatusOr<v1::RepairLogResponse> RepairLog(const std::string& index,
+                                                  const pb::IndexRecord* backup);
   // One message for each log that refuses writes because it has lost objects.
   std::vector<std::string> ListLossErrors();
   // Writes the heads to etcd at once, for the next leader. Blocks.

@@ -210,7 +210,12 @@ absl::Status StoredLog::VisitObjectsBelow(
 }
 
 absl::Status StoredLog::DeleteObjectsBelow(std::string_view kind, uint64_t revision) const {
-  return VisitObjectsBelow(kind, revision,
+  if (revision == 0) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto objects, ListObjects(kind, revision - 1, 1));
+  if (objects.empty()) return absl::OkStatus();
+  // The objects may be those of a backup that was restored after `revision` was read.
+  ASSIGN_OR_RETURN(const uint64_t start_revision, FindStartRevision());
+  return VisitObjectsBelow(kind, std::min(revision, start_revision),
                            [&](const ObjectInfo& object) { return store_.Delete(object.key); });
 }
 

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
@@ -39,7 +40,8 @@ std::string FindDeletablePrefix(const std::string& key, const std::string& objec
 }
 
 // Deletes whole prefixes where possible, which takes far fewer requests.
-absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_prefix,
+absl::Status DeleteUnusedObjects(ObjectStore& store, FleetManager& fleet,
+                                 const std::string& object_prefix,
                                  const std::set<std::string>& live_keys,
                                  const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(object_prefix));
@@ -55,6 +57,10 @@ absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_p
       targets.emplace_back(std::move(target), is_object);
     }
   }
+  if (targets.empty()) return absl::OkStatus();
+  // The listing may be that of a backup that was restored during this collection.
+  const std::vector<std::string_view> components = absl::StrSplit(object_prefix, '/');
+  RETURN_IF_ERROR(fleet.CheckStoreIsCurrent(/*index=*/components.at(1)));
   std::vector<absl::Status> statuses(targets.size());
   RunInParallel(targets.size(), kDeletionThreadCount, [&](size_t index) {
     const auto& [target, is_object] = targets[index];
@@ -65,7 +71,7 @@ absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_p
     }
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
-  if (!targets.empty()) spdlog::info("{}: deleted {} bytes", object_prefix, garbage_bytes);
+  spdlog::info("{}: deleted {} bytes", object_prefix, garbage_bytes);
   return absl::OkStatus();
 }
 
@@ -266,7 +272,7 @@ absl::Status GarbageCollector::ScanBuild(const std::string& object_prefix, bool 
     ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store_, live_manifests_.at(key).ref));
     std::ranges::move(ListVersionKeys(manifest), std::inserter(live_keys, live_keys.end()));
   }
-  RETURN_IF_ERROR(DeleteUnusedObjects(store_, object_prefix, live_keys, stop_token));
+  RETURN_IF_ERROR(DeleteUnusedObjects(store_, fleet_, object_prefix, live_keys, stop_token));
   scan.next_time = now + std::min(std::max(now - scan.first_time, interval_), kMaxScanInterval);
 
   if (!is_last_scan) return absl::OkStatus();

@@ -102,7 +102,7 @@ class AdminService final : public v1::AdminService::Service {
                          [&](FleetManager& fleet) -> absl::StatusOr<v1::RepairLogResponse> {
                            RETURN_IF_ERROR(fleet.GetIndex(request->index()).status());
                            ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
-                           return logs->RepairLog(request->index(), /*accepts_backup=*/false);
+                           return logs->RepairLog(request->index(), /*backup=*/nullptr);
                          });
   }
 
@@ -111,8 +111,8 @@ class AdminService final : public v1::AdminService::Service {
     return HandleCommand(*context, drop_calls_, *request, *response,
                          [&](FleetManager& fleet) -> absl::StatusOr<v1::AdoptStoreResponse> {
                            ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
-                           return fleet.AdoptStore([&](const std::string& index) {
-                             return logs->RepairLog(index, /*accepts_backup=*/true);
+                           return fleet.AdoptStore([&](const pb::IndexRecord& backup) {
+                             return logs->RepairLog(backup.name(), &backup);
                            });
                          });
   }

@@ -401,6 +401,7 @@ void DenylistUpdater::DeleteOldRevisions(const pb::IndexRecord& index) {
     std::erase_if(objects, [&](const ObjectInfo& object) { return object.key >= first_used_key; });
     // The previous revision stays, for readers that have just obtained its reference.
     if (HasDenylistObject(index) && !objects.empty()) objects.pop_back();
+    if (!objects.empty()) RETURN_IF_ERROR(leader_.CheckStoreIsCurrent(index.name()));
     for (const ObjectInfo& object : objects) RETURN_IF_ERROR(store_.Delete(object.key));
     return absl::OkStatus();
   }();

@@ -224,6 +224,10 @@ class EtcdFleetManager final : public FleetManager {
     return manifests;
   }
 
+  absl::Status CheckStoreIsCurrent(std::string_view index) override {
+    return leader_.CheckStoreIsCurrent(index);
+  }
+
   std::vector<std::shared_ptr<const pb::IndexRecord>> ListIndexesWithWrites() override {
     const Catalog catalog = editor_.GetWatchedCopy();
     std::vector<std::shared_ptr<const pb::IndexRecord>> indexes;
@@ -474,7 +478,6 @@ class EtcdFleetManager final : public FleetManager {
 
   void DeleteOldDenylists(const IndexEntry& index) {
     const auto delete_revisions = [this, index] {
-      RETURN_IF_ERROR(leader_.CheckStoreIsCurrent(index->name()));
       denylist_updater_.DeleteOldRevisions(*index);
       return absl::OkStatus();
     };

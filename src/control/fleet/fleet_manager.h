@@ -64,7 +64,7 @@ struct DenylistRevision {
 class FleetManager {
  public:
   using LogRepair =
-      absl::FunctionRef<absl::StatusOr<v1::RepairLogResponse>(const std::string& index)>;
+      absl::FunctionRef<absl::StatusOr<v1::RepairLogResponse>(const pb::IndexRecord& backup)>;
 
   // Does no I/O. The references must outlive the result.
   static std::shared_ptr<FleetManager> Start(const FleetOptions& options, EtcdClient& etcd,
@@ -135,6 +135,9 @@ class FleetManager {
 
   // The manifests of all registered versions that have not expired.
   virtual absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() = 0;
+
+  // See CatalogLeader.
+  virtual absl::Status CheckStoreIsCurrent(std::string_view index) = 0;
 
   // The records with IndexRecord.has_writes, also of dropped indexes. They may lag etcd briefly.
   virtual std::vector<std::shared_ptr<const pb::IndexRecord>> ListIndexesWithWrites() = 0;

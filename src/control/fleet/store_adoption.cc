@@ -17,6 +17,7 @@
 #include "catalog/version_lineage.h"
 #include "control/fleet/publication.h"
 #include "storage/objects/version_files.h"
+#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -166,11 +167,39 @@ bool ReportsNoLogError(const Catalog& catalog) {
   });
 }
 
-absl::Status RepairLogs(CatalogEditor& editor, FleetManager::LogRepair repair_log,
-                        v1::AdoptStoreResponse& response) {
+// The store's record if that is a backup, and otherwise `index`: a record that merely lags must not
+// undo a drop.
+absl::StatusOr<pb::IndexRecord> ReadBackupRecord(ObjectStore& store, const pb::IndexRecord& index) {
+  ASSIGN_OR_RETURN(const pb::IndexRecord stored, ReadStoredIndex(store, index.name()));
+  ASSIGN_OR_RETURN(const bool is_backup, IsRestoredBackup(store, stored, index));
+  return is_backup ? stored : index;
+}
+
+// Returns the result of the publications that replace the lost versions of `index`.
+absl::Status WaitForReplacements(CatalogEditor& editor, const pb::IndexRecord& index) {
+  for (const auto& [model_tag, tag] : index.tags()) {
+    const uint64_t version = tag.pending_version();
+    if (version == 0 || tag.current_version() == 0 ||
+        !index.versions().at(tag.current_version()).is_damaged()) {
+      continue;
+    }
+    const auto has_ended = [&](const Catalog& copy) {
+      const pb::IndexRecord* record = copy.FindIndex(index.name());
+      return record != nullptr && GetRecordVersion(*record) >= GetRecordVersion(index) &&
+             !IsPending(*record, version);
+    };
+    ASSIGN_OR_RETURN(const Catalog catalog, editor.WaitUntil(has_ended, TimePoint::max()));
+    RETURN_IF_ERROR(GetPublicationResult(*catalog.FindIndex(index.name()), version));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RepairLogs(CatalogEditor& editor, ObjectStore& store,
+                        FleetManager::LogRepair repair_log, v1::AdoptStoreResponse& response) {
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
   for (const auto& [name, index] : catalog.indexes) {
-    ASSIGN_OR_RETURN(const v1::RepairLogResponse repair, repair_log(name));
+    ASSIGN_OR_RETURN(const pb::IndexRecord backup, ReadBackupRecord(store, *index));
+    ASSIGN_OR_RETURN(const v1::RepairLogResponse repair, repair_log(backup));
     for (const v1::RevisionRange& range : repair.lost_ranges()) {
       response.add_changes(absl::StrFormat("Index %s has lost the writes of revisions %d to %d.",
                                            name, range.first_revision(), range.last_revision()));
@@ -286,7 +315,7 @@ absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(CatalogLeader& leader, ObjectS
   CatalogEditor& editor = leader.editor();
   RETURN_IF_ERROR(leader.CheckWriteQuorum().status());
   v1::AdoptStoreResponse response;
-  RETURN_IF_ERROR(RepairLogs(editor, repair_log, response));
+  RETURN_IF_ERROR(RepairLogs(editor, store, repair_log, response));
   // The nodes' state may be a backup too, which the leader cannot detect.
   RETURN_IF_ERROR(editor.EditCluster([](pb::ClusterRecord& cluster) {
     cluster.set_restore_unix_ms(
@@ -294,26 +323,31 @@ absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(CatalogLeader& leader, ObjectS
     return absl::OkStatus();
   }));
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
+  std::vector<IndexEntry> adopted_indexes;
   for (const auto& [name, entry] : catalog.indexes) {
     std::vector<std::string> changes;
     const auto adopt = [&](pb::IndexRecord& index) -> absl::Status {
-      ASSIGN_OR_RETURN(const pb::IndexRecord stored, ReadStoredIndex(store, index.name()));
-      // A record that merely lags must not undo a drop.
-      ASSIGN_OR_RETURN(const bool is_backup, IsRestoredBackup(store, stored, index));
-      const pb::IndexRecord backup = is_backup ? stored : index;
+      ASSIGN_OR_RETURN(const pb::IndexRecord backup, ReadBackupRecord(store, index));
       ASSIGN_OR_RETURN(const auto intact_versions, ListIntactVersions(store, backup, index));
       ASSIGN_OR_RETURN(changes, AdoptStoredIndex(backup, intact_versions, catalog, index));
       AdvanceCountersPastBackup(*catalog.cluster, index);
       return absl::OkStatus();
     };
-    RETURN_IF_ERROR(editor.EditIndex(name, adopt, /*may_create=*/true).status());
+    ASSIGN_OR_RETURN(adopted_indexes.emplace_back(),
+                     editor.EditIndex(name, adopt, /*may_create=*/true));
     for (std::string& change : changes) {
       spdlog::warn("{}", change);
       response.add_changes(std::move(change));
     }
   }
   RETURN_IF_ERROR(leader.StoreIndexes().status());
+  absl::Status status;
+  for (const IndexEntry& index : adopted_indexes) {
+    status.Update(WaitForReplacements(editor, *index));
+  }
   RETURN_IF_ERROR(leader.AcknowledgeChanges());
+  RETURN_IF_ERROR(
+      AddContext(status, "the store is adopted, but an index needs `flashvec publish`"));
   return response;
 }
 
