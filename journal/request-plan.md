@@ -70,6 +70,34 @@ Only the last was built. A scan returns how much nearer each result is to anothe
 cancel. For 8 vectors on 5,000 raw rows under `ip`, the recall rose from 0.85 to 0.999. On 200,000 rows of `tower`, 12 vectors with
 `k_per_vector` 250 take a node 14.8 ms of CPU, against 6.1 ms without it at about the same bytes.
 
+## Every request with several vectors had wrong distances
+
+Without `k_per_vector`, a row kept the distance of the first vector that found it; see [the bug](bugs/several-vectors-wrong-distance.md). All scans now
+return reductions. They are applied to the finished answer, so they change its distances and order, and neither its rows nor its reads.
+
+| Option | Assessment |
+| --- | --- |
+| Run the existing scorer once for each other vector | About 3.4 times the CPU time for 12 vectors |
+| Decode only the results of each scan | Not built. A scan has six times the answer's share of results, in nearly all of its lists, and would have to keep a copy of each list |
+| Read the lists of the answer's rows again | Not built: a further batch, and by my estimate 30% more reads at k = 3,000 |
+| Skip lists beyond a running radius | Not built: exclusions and caps make that radius unsafe, and most lists have a row of the answer |
+| **One kernel for all vectors** | It decodes a list once, prepares the weights of 16 vectors in SIMD lanes, and serves all scans of a shard that share the list |
+
+A node's CPU time in ms on 200,000 rows of `tower`, as the range of three alternating runs on a busy machine. The error is the largest excess of a
+distance over the exact smallest one, relative to the mean distance. The codes alone cause 0.06.
+
+| Request | 0.5.0 | Now | Error in 0.5.0 | Now |
+| --- | --- | --- | --- | --- |
+| 3 related vectors, k = 1,000 | 1.8-2.3 | 3.1-3.4 | 0.09 | 0.04 |
+| 8 related, k = 100 | 2.1-2.5 | 4.1-4.6 | 0.04 | 0.04 |
+| 12 related, k = 3,000 | 5.6-7.0 | 12.4-13.1 | 0.29 | 0.04 |
+| 12 unrelated, k = 3,000 | 5.9-8.1 | 12.4-15.3 | 0.22 | 0.06 |
+| The same with `k_per_vector` 250 | 19.5-23.9 | 8.5-9.7 | 0.05 | 0.05 |
+| 32 related, k = 3,000 | 11.1-13.1 | 33.4-34.6 | 0.27 | 0.05 |
+
+I had expected 45% more, not twice. The profile is flat: the products take 15%, the weights and the decoding 10%, the transforms of the vectors 4% and the
+lookups of the results 3%. Only scoring fewer lists would gain much. For that, a later batch could carry the radius that the earlier one has shown.
+
 ## A cap that leaves mainly distant rows gave wrong answers
 
 Also found by that tester. A plan for the depth of the answer finds 90% of the rows up to it, but few of the deepest. If the groups are within

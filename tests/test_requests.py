@@ -59,11 +59,16 @@ def index(cluster, dataset):
     return build_index(cluster, "items", dataset, "ip")
 
 
-def measure_distance_errors(index, query, result):
-    """Returns the error of each smallest distance, relative to the spread of all distances."""
+def compute_exact_distances(index, query, result):
+    """Returns an array of the shape (vector count, result count)."""
     vectors = [index.rows[row_id]["vector"] for row_id in result.ids.tolist()]
     rows, distances = search_exactly(vectors, query, len(vectors), index.metric)
-    distances = np.take_along_axis(distances, np.argsort(rows), axis=1)
+    return np.take_along_axis(distances, np.argsort(rows), axis=1)
+
+
+def measure_distance_errors(index, query, result):
+    """Returns the error of each smallest distance, relative to the spread of all distances."""
+    distances = compute_exact_distances(index, query, result)
     return np.abs(result.distances - distances.min(0)) / distances.std()
 
 
@@ -102,7 +107,7 @@ def check_random_requests(cluster, index, queries, kind, request_count=60):
         assert len(set(ids) & eligible_ids) == len(ids) <= k
         assert "k_per_vector" in options or len(ids) == len(expected_ids)
         assert np.all(np.diff(result.distances) >= 0)
-        if "k_per_vector" in options:
+        if kind != "cap":
             assert measure_distance_errors(index, query, result).max() < 0.1
         for name, values in result.attributes.items():
             assert values.tolist() == [index.rows[row_id][name] for row_id in ids]
@@ -159,6 +164,31 @@ def test_a_row_of_the_union_has_its_smallest_distance_to_any_vector(cluster, tmp
             assert measure_distance_errors(index, query, result).max() < 0.2
             recalls.append(np.isin(oracle.search(query, 100, **options)[0], result.ids).mean())
         assert_promise_holds(np.array(recalls), 100)
+
+
+@pytest.mark.parametrize("metric", ["ip", "l2"])
+@pytest.mark.parametrize("encoding", ["raw", "residual"])
+def test_a_row_has_its_smallest_distance_to_related_vectors(cluster, metric, encoding):
+    """The nearest vector of a row often misses it, while a similar one finds it."""
+    rng = np.random.default_rng(7)
+    vectors = np.float32(rng.normal(size=(9000, 24)))
+    log_path = write_matrix(cluster.directory / "related.fbin", vectors[8000:])
+    options = {"k_range": "10:100", "max_excluded_ids": 0, "queries": log_path}
+    name = f"related-{metric}-{encoding}"
+    index = WrittenIndex(cluster, name, vectors[:7000], {}, metric, encoding=encoding, **options)
+    index.upsert(list(range(6500, 7500)), vectors[7000:8000])
+    queries = np.float32(rng.normal(size=(100, 1, 24)) + 0.5 * rng.normal(size=(100, 8, 24)))
+
+    def measure_max_error(requests):
+        errors = []
+        for query, result in zip(requests, index.search(requests, 100), strict=True):
+            assert np.all(np.diff(result.distances) >= 0)
+            distances = compute_exact_distances(index, query, result)
+            errors.append(np.abs(result.distances - distances.min(0)).max())
+        return max(errors)
+
+    # Single vectors show the error of the codes, or of float32.
+    assert measure_max_error(queries) < 1.25 * measure_max_error(queries.reshape(-1, 1, 24)) + 1e-4
 
 
 @pytest.mark.parametrize("has_precise_lists", [True, False])

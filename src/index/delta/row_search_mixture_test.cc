@@ -122,10 +122,8 @@ struct RecallCounter {
   double expected_count = 0;
 };
 
-using RowSearchMixtureTest = testing::TestWithParam<std::tuple<Metric, size_t>>;
-
-TEST_P(RowSearchMixtureTest, ReachesTheTargetAtAnyDepth) {
-  const auto [metric, mixture_number] = GetParam();
+// Returns the recall of each of its requests.
+std::vector<double> MeasureRecalls(Metric metric, size_t mixture_number) {
   const Mixture mixture = GetMixture(mixture_number);
   Component query_kind = mixture.front();
   query_kind.variant_count = 1;
@@ -160,11 +158,23 @@ TEST_P(RowSearchMixtureTest, ReachesTheTargetAtAnyDepth) {
       counter++->AddAnswer(std::span(distances).first(depth), results);
     }
   }
-  for (const RecallCounter* counter = counters; const auto& [depth, k] : kRequests) {
-    EXPECT_GE(counter->hit_count / counter->expected_count, kRecallTarget)
-        << "depth " << depth << ", k " << k;
-    ++counter;
+  std::vector<double> recalls;
+  for (const auto [hit_count, expected_count] : counters) {
+    recalls.push_back(hit_count / expected_count);
   }
+  return recalls;
+}
+
+// An expected failure: nearly all queries need one row, whose cell has rows of another kind.
+TEST(RowSearchKnownIssueTest, StillMissesAFrequentNeighborInACellOfAnotherKind) {
+  EXPECT_THAT(MeasureRecalls(kInnerProduct, /*mixture_number=*/76),
+              testing::Contains(testing::Lt(kRecallTarget)));
+}
+
+using RowSearchMixtureTest = testing::TestWithParam<std::tuple<Metric, size_t>>;
+
+TEST_P(RowSearchMixtureTest, ReachesTheTargetAtAnyDepth) {
+  EXPECT_THAT(std::apply(MeasureRecalls, GetParam()), testing::Each(testing::Ge(kRecallTarget)));
 }
 
 INSTANTIATE_TEST_SUITE_P(All, RowSearchMixtureTest,

@@ -14,28 +14,17 @@
 // highway.h must follow foreach_target.h.
 #include <hwy/highway.h>
 
-#include "index/encoding/trellis_decoder.h"
+#include "index/encoding/residual_kernels.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace flashvec::HWY_NAMESPACE {
 namespace {
-
-// Every 32-bit lane holds one entry, and its four bytes hold the four dimensions of a field.
-using FloatTag = hn::RebindToFloat<WordTag>;
-using IntTag = hn::RebindToSigned<WordTag>;
-using Floats = hn::Vec<FloatTag>;
-using Ints = hn::Vec<IntTag>;
-constexpr size_t kLanes = hn::MaxLanes(FloatTag());
-constexpr size_t kVectorBytes = kLanes * sizeof(uint32_t);
 
 // Floating-point sums use four lanes on every target, which fixes their order.
 using QuadTag = hn::FixedTag<float, kQuadSize>;
 using QuadVector = hn::Vec<QuadTag>;
 
 using Scratch = ResidualScorer::Scratch;
-
-// A wide weight is two int8 values, and takes two products.
-constexpr int kLowWeightBits = 7;
 
 // Everything that the kernel needs about one list and the query.
 struct ListPlan {
@@ -72,15 +61,6 @@ float SumQuad(QuadVector vector) {
   std::array<float, kQuadSize> lanes;
   hn::StoreU(vector, QuadTag(), lanes.data());
   return (lanes[0] + lanes[1]) + (lanes[2] + lanes[3]);
-}
-
-template <typename Tag>
-HWY_INLINE hn::Vec<Tag> LoadReferenceCodes(Tag tag, const char* reference, size_t first) {
-  const hn::Rebind<int16_t, Tag> short_tag;
-  const hn::Repartition<uint8_t, decltype(short_tag)> byte_tag;
-  const auto* bytes = reinterpret_cast<const uint8_t*>(reference) + first * sizeof(int16_t);
-  const auto codes = hn::BitCast(short_tag, hn::LoadU(byte_tag, bytes));
-  return hn::ConvertTo(tag, hn::PromoteTo(hn::RebindToSigned<Tag>(), codes));
 }
 
 // Adds the quads of `values` to `sums`, the lowest first.
@@ -207,8 +187,7 @@ void QuantizeWeights(float max_weight, Scratch& scratch, ListPlan& plan) {
   for (size_t i = 0; i < plan.field_count * kQuadSize; i += kLanes) {
     const Floats ratio = hn::Div(hn::LoadU(tag, &scratch.weights[i]), divisor);
     const Ints weight = hn::NearestInt(hn::Mul(ratio, hn::Set(tag, kMaxInteger)));
-    const Ints half = hn::Set(IntTag(), 1 << (kLowWeightBits - 1));
-    const Ints high = hn::ShiftRight<kLowWeightBits>(hn::Add(weight, half));
+    const Ints high = RoundWeights(weight);
     const Ints low = hn::Sub(weight, hn::ShiftLeft<kLowWeightBits>(high));
     hn::StoreU(hn::DemoteTo(byte_tag, high), byte_tag, &scratch.high_weights[i]);
     hn::StoreU(hn::DemoteTo(byte_tag, low), byte_tag, &scratch.low_weights[i]);
@@ -222,37 +201,9 @@ void QuantizeWeights(float max_weight, Scratch& scratch, ListPlan& plan) {
   plan.product_scale = max_weight / (2 * INT8_MAX);
 }
 
-// Ints is a vector of 64-bit lanes to GCC, which would copy such a sum twice in every iteration.
-using Sums = int32_t __attribute__((vector_size(kVectorBytes)));
-
-HWY_INLINE Sums AddProducts(Words levels, const int8_t* weights, Sums old_sums) {
-  auto sums = __builtin_bit_cast(Ints, old_sums);
-  const auto unsigned_bytes = hn::BitCast(ByteTag(), levels);
-  const auto signed_bytes = hn::BitCast(
-      hn::Repartition<int8_t, IntTag>(),
-      hn::Set(IntTag(), LoadUnaligned<int32_t>(reinterpret_cast<const char*>(weights))));
-#if HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3_DL
-  // Without VNNI the general operation takes 8 instructions. 7-bit levels cannot saturate these 3.
-  const hn::Repartition<int16_t, IntTag> short_tag;
-  const auto pairs = hn::SatWidenMulPairwiseAdd(short_tag, unsigned_bytes, signed_bytes);
-  sums = hn::Add(sums, hn::WidenMulPairwiseAdd(IntTag(), pairs, hn::Set(short_tag, 1)));
-#else
-  sums = hn::SumOfMulQuadAccumulate(IntTag(), unsigned_bytes, signed_bytes, sums);
-#endif
-  return __builtin_bit_cast(Sums, sums);
-}
-
-// Turns the sum of weight * level into twice the sum of weight * (level - kZeroLevel).
-HWY_INLINE Floats CenterProducts(Sums raw_sums, int32_t weight_sum) {
-  const auto sums = __builtin_bit_cast(Ints, raw_sums);
-  const Ints offset = hn::Mul(hn::Set(IntTag(), weight_sum), hn::Set(IntTag(), kMaxLevel));
-  return hn::ConvertTo(FloatTag(), hn::Sub(hn::Add(sums, sums), offset));
-}
-
 // Applies the factors of the entries from `first_entry` to their codes' products with the query.
 template <size_t kFactorBytes>
 HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Floats products) {
-  const FloatTag tag;
   const WordTag word_tag;
   const auto* columns = reinterpret_cast<const uint8_t*>(plan.factors) + first_entry;
   Words factors = hn::Zero(word_tag);
@@ -262,29 +213,9 @@ HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Fl
     const auto bytes = hn::LoadU(hn::Rebind<uint8_t, WordTag>(), column);
     factors = hn::Or(hn::ShiftLeft<8>(factors), hn::PromoteTo(word_tag, bytes));
   }
-  const ResidualHeader& header = plan.header;
-  const Floats offset = hn::Set(tag, header.magnitude_offset);
-  const Words low_codes = hn::And(factors, hn::Set(word_tag, (1U << plan.magnitude_bits) - 1));
-  const Words steps = hn::Mul(low_codes, hn::Set(word_tag, header.magnitude_step));
-  const Floats magnitudes =
-      hn::Sub(hn::BitCast(tag, hn::Add(hn::BitCast(word_tag, offset), steps)), offset);
-  const Ints high_codes =
-      hn::BitCast(IntTag(), hn::Shr(factors, hn::Set(word_tag, plan.magnitude_bits)));
-  const Floats coefficients =
-      hn::Add(hn::Set(tag, header.coefficient_min),
-              hn::Mul(hn::ConvertTo(tag, high_codes), hn::Set(tag, header.coefficient_step)));
 
-  Floats distances = hn::Set(tag, plan.reference_distance);
-  if (plan.metric == kInnerProduct) {
-    const Floats radial = hn::Mul(coefficients, hn::Set(tag, plan.radial_component));
-    distances = hn::Sub(distances, hn::Add(radial, hn::Mul(magnitudes, products)));
-  } else {
-    const Floats difference = hn::Sub(magnitudes, hn::Mul(coefficients, products));
-    distances = hn::ZeroIfNegative(hn::Add(distances, hn::Mul(magnitudes, difference)));
-    distances = hn::Mul(distances, hn::Set(tag, plan.metric == kCosine ? 0.5F : 1.0F));
-  }
-  const Floats max_distance = hn::Set(tag, kMaxDistance);
-  return hn::IfThenElse(hn::Lt(hn::Abs(distances), max_distance), distances, max_distance);
+  return CombineFactors(plan.metric, DecodeFactors(plan.header, plan.magnitude_bits, factors),
+                        products, plan.reference_distance, plan.radial_component);
 }
 
 // Replaces the products in the first `end` elements of `values` by distances. `plan` is a copy, so
@@ -299,10 +230,6 @@ HWY_INLINE void ApplyFactors(ListPlan plan, size_t end, float* values) {
     const Floats products = hn::LoadU(FloatTag(), values + entry);
     hn::StoreU(EstimateDistances<kFactorBytes>(plan, entry, products), FloatTag(), values + entry);
   }
-}
-
-HWY_INLINE Words LoadWords(const char* bytes) {
-  return hn::BitCast(WordTag(), hn::LoadU(ByteTag(), reinterpret_cast<const uint8_t*>(bytes)));
 }
 
 // Writes the inner products of the query and the codes of kVectorCount * kLanes entries. A field

@@ -12,6 +12,7 @@
 
 #include <gtest/gtest.h>
 
+#include "index/encoding/residual_batch_scorer.h"
 #include "index/encoding/residual_format.h"
 #include "index/encoding/transform.h"
 #include "index/testing/list_fixtures.h"
@@ -142,6 +143,47 @@ TEST_P(ResidualScorerTest, MatchesPlainDecoderOnEveryTarget) {
     for (size_t entry = 0; entry < entry_count; ++entry) {
       ASSERT_NEAR(outputs.front()[entry], plain_scorer.EstimateDistance(entry), tolerance)
           << "entry " << entry << " of " << entry_count;
+    }
+  }
+}
+
+TEST_P(ResidualScorerTest, BatchMatchesSingleQueriesOnEveryTarget) {
+  const auto [metric, dimension, bits] = GetParam();
+  const Matrix vectors = MakeAnisotropicVectors(metric, 200, dimension, 1);
+  ASSERT_OK_AND_ASSIGN(
+      const Codec codec,
+      TrainCodec(vectors, {.metric = metric, .list_bytes = 1 << 20, .bits_per_dimension = bits}));
+  for (const auto& [entry_count, query_count] : {std::pair(3UL, 2UL), {70, 19}, {200, 32}}) {
+    const Matrix queries = MakeAnisotropicVectors(metric, query_count, dimension, 2);
+    const std::string list = EncodeRows(codec, vectors.view().SliceRows(0, entry_count)).at(0);
+    const auto header = LoadUnaligned<ListHeader>(list.data());
+    if (!ResidualBatchScorer::CanScoreList(codec, header)) {
+      EXPECT_TRUE(bits > 3 || dimension < 100 || entry_count < 200);
+      continue;
+    }
+    const size_t stride = RoundUp(entry_count, kMaxLaneCount);
+    std::vector<std::vector<float>> outputs;
+    ForEachSimdTarget([&] {
+      ResidualBatchScorer scorer;
+      scorer.Reset(codec, queries);
+      std::vector<float>& distances = outputs.emplace_back(query_count * stride);
+      scorer.ScoreList(header, list.data(), distances.data());
+      for (size_t i = 0; i < distances.size(); ++i) {
+        if (i % stride >= entry_count) distances[i] = 0;
+      }
+      EXPECT_EQ(distances, outputs.front());
+    });
+    const double squared_norm = metric == kCosine ? 1 : 0.5 * static_cast<double>(dimension + 4);
+    for (size_t query = 0; query < query_count; ++query) {
+      ResidualScorer scorer;
+      scorer.Reset(codec, queries.row(query));
+      std::vector<float> distances(stride);
+      scorer.ScoreList(header, list.data(), /*next_data=*/{}, distances.data());
+      for (size_t entry = 0; entry < entry_count; ++entry) {
+        // A weight may be rounded differently.
+        ASSERT_NEAR(outputs.front()[query * stride + entry], distances[entry], squared_norm * 1e-2)
+            << "query " << query << ", entry " << entry << " of " << entry_count;
+      }
     }
   }
 }

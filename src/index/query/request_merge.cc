@@ -11,6 +11,7 @@
 
 #include "index/query/cap_misses.h"
 #include "index/query/miss_estimate.h"
+#include "index/scan/id_table.h"
 
 namespace flashvec {
 
@@ -80,26 +81,36 @@ class GroupCounter {
   std::vector<CappedRow> rows_;
 };
 
+// Returns the distance reduction that `plan` has for each of `ids`, or 0.
+std::vector<float> FindReductions(const QueryPlan& plan, const IdTable& ids) {
+  std::vector<float> reductions(ids.size());
+  std::vector<uint32_t> scan_counts(ids.size());
+  for (const ShardTask& scan : plan.scans()) {
+    ids.FindIds(
+        scan.distance_reductions.size(), [&scan](size_t i) { return scan.result.ids[i]; },
+        [&](size_t i, size_t index) {
+          reductions[index] += (scan.distance_reductions[i] - reductions[index]) /
+                               static_cast<float>(++scan_counts[index]);
+        });
+  }
+  const auto& written_reductions = plan.written_task().results.distance_reductions;
+  for (size_t i = 0; !written_reductions.empty() && i < ids.size(); ++i) {
+    const auto entry = written_reductions.find(ids.ids()[i]);
+    if (entry != written_reductions.end()) reductions[i] = entry->second;
+  }
+  return reductions;
+}
+
 }  // namespace
 
 MergedResult SelectUnionRows(const QueryPlan& plan, size_t count) {
-  // By id, the sum of the reductions and their number.
-  absl::flat_hash_map<uint64_t, std::pair<float, float>> totals;
-  for (const ShardTask& scan : plan.scans()) {
-    for (size_t i = 0; i < scan.distance_reductions.size(); ++i) {
-      auto& total = totals[scan.result.ids[i]];
-      total = {total.first + scan.distance_reductions[i], total.second + 1};
-    }
-  }
-  for (const auto [id, reduction] : plan.written_task().results.distance_reductions) {
-    totals[id] = {reduction, 1};
-  }
   const MergedResult& candidates = plan.candidates();
+  IdTable ids;
+  ids.Assign(std::span(candidates.ids).first(std::min(count, candidates.ids.size())));
   std::vector<std::pair<Neighbor, size_t>> rows;
-  for (size_t i = 0; i < std::min(count, candidates.ids.size()); ++i) {
-    const auto [sum, scan_count] = totals[candidates.ids[i]];
-    rows.push_back(
-        {{candidates.distances[i] - sum / std::max(scan_count, 1.0F), candidates.ids[i]}, i});
+  for (const float reduction : FindReductions(plan, ids)) {
+    const size_t i = rows.size();
+    rows.push_back({{candidates.distances[i] - reduction, candidates.ids[i]}, i});
   }
   std::ranges::sort(rows);
   MergedResult result;
@@ -111,9 +122,30 @@ MergedResult SelectUnionRows(const QueryPlan& plan, size_t count) {
   return result;
 }
 
+void ReduceDistances(std::span<const VectorResults> vectors, RequestAnswer& answer) {
+  std::vector<Neighbor> rows;
+  IdTable ids;
+  for (const VectorResults& vector : vectors) {
+    std::vector<uint64_t> own_ids;
+    own_ids.reserve(vector.answer_indices.size());
+    for (const size_t index : vector.answer_indices) own_ids.push_back(vector.results->ids[index]);
+    ids.Assign(own_ids);
+    for (size_t i = 0; const float reduction : FindReductions(*vector.plan, ids)) {
+      const float distance = vector.results->distances[vector.answer_indices[i]] - reduction;
+      rows.push_back({static_cast<float>(distance + vector.distance_offset), own_ids[i++]});
+    }
+  }
+  std::ranges::sort(rows);
+  std::ranges::transform(rows, answer.ids.begin(), &Neighbor::id);
+  std::ranges::transform(rows, answer.distances.begin(), &Neighbor::distance);
+}
+
 void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupCap& cap,
                         RequestAnswer& answer) {
-  for (VectorResults& vector : vectors) vector.depth = vector.answer_count = 0;
+  for (VectorResults& vector : vectors) {
+    vector.depth = vector.answer_count = 0;
+    vector.answer_indices.clear();
+  }
   answer.ids.clear();
   answer.distances.clear();
   answer.capped_count = 0;
@@ -140,6 +172,7 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
       continue;
     }
     ++entry.vector->answer_count;
+    entry.vector->answer_indices.push_back(entry.index);
     rank_sums[entry.vector - vectors.data()] += static_cast<double>(entry.index) + 0.5;
     answer.ids.push_back(entry.id);
     answer.distances.push_back(static_cast<float>(entry.distance));

@@ -14,6 +14,7 @@
 namespace flashvec {
 
 struct VectorResults {
+  const QueryPlan* plan = nullptr;
   const MergedResult* results = nullptr;
   // Adding it makes the distances of `results` comparable with those of other vectors.
   double distance_offset = 0;
@@ -21,8 +22,10 @@ struct VectorResults {
   // The output. The *depth* is the number of `results` up to the last row of the answer, including
   // capped rows and those that are nearer to another vector.
   size_t depth = 0;
-  // The rows of the answer that have their distance from this vector.
+  // The rows of the answer that have their distance from this vector, and their positions in
+  // `results`.
   size_t answer_count = 0;
+  std::vector<size_t> answer_indices;
   // Twice the mean rank of those rows, over `depth`; from 1 to 2. A scan misses its deepest rows
   // most often, and a cap may leave mainly those. They need the lists of this multiple of the
   // depth.
@@ -54,8 +57,13 @@ struct RequestAnswer {
 // QuerySpec::request_vectors.
 MergedResult SelectUnionRows(const QueryPlan& plan, size_t count);
 
-// Overwrites `answer` and the outputs of `vectors`. The distance of an id is its smallest.
+// Overwrites `answer` and the outputs of `vectors`. The distance of an id is its smallest in their
+// `results`.
 void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupCap& cap,
                         RequestAnswer& answer);
+
+// Lowers the distances of that `answer` to the smallest to any of QuerySpec::request_vectors, and
+// orders its rows by them. The `results` of `vectors` are the candidates of their plans.
+void ReduceDistances(std::span<const VectorResults> vectors, RequestAnswer& answer);
 
 }  // namespace flashvec

@@ -45,6 +45,7 @@ constexpr double kMaxCapDepthFactor = 4;
 
 void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
   request_ = std::move(request);
+  metric_ = routing.router->metric();
   recall_target_ = routing.promise->target();
   scan_step_count_ = 0;
   exceeds_depth_limit_ = has_predicted_depths_ = false;
@@ -110,7 +111,7 @@ void RequestPlan::EnterNextStep() {
     ResumePlans();
   }
   if (exceeds_depth_limit_) step_ = Step::kDone;
-  if (step_ == Step::kDone && !MergesResults()) MergeResults();
+  if (step_ == Step::kDone) FinishAnswer();
   active_plans_.clear();
   pending_tasks_.clear();
   for (QueryPlan& plan : GetPlans()) {
@@ -118,6 +119,16 @@ void RequestPlan::EnterNextStep() {
     active_plans_.push_back(&plan);
     pending_tasks_.insert(pending_tasks_.end(), plan.tasks().begin(), plan.tasks().end());
   }
+}
+
+void RequestPlan::FinishAnswer() {
+  if (!MergesResults()) return MergeResults();
+  if (request_.vector_count == 1 || exceeds_depth_limit_) return;
+  if (request_.k_per_vector == 0) ReduceDistances(vector_results_, answer_);
+  if (metric_ == kInnerProduct) return;
+  // An estimated reduction can exceed the distance.
+  for (float& distance : answer_.distances) distance = std::max(distance, 0.0F);
+  SortTiedIds(answer_.distances, answer_.ids);
 }
 
 void RequestPlan::MergeResults() {
@@ -130,7 +141,7 @@ void RequestPlan::MergeResults() {
     if (request_.k_per_vector > 0 && MergesResults()) {
       results = &(union_rows_[i++] = SelectUnionRows(plan, request_.k_per_vector));
     }
-    vector_results_.push_back({results, plan.GetDistanceOffset()});
+    vector_results_.push_back({&plan, results, plan.GetDistanceOffset()});
   }
   if (!MergesResults()) return;
   const auto get_group_key = [this](uint64_t id) { return attributes_.GetKey(id, 0); };

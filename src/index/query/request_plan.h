@@ -20,11 +20,11 @@ namespace flashvec {
 inline constexpr size_t kMaxCappedDepth = 250'000;
 
 struct RequestSpec {
-  // Its `vector` holds `vector_count` vectors, one after another.
+  // Its `vector` holds `vector_count` vectors, one after another. Several vectors need to be its
+  // `request_vectors` too.
   QuerySpec query;
   size_t vector_count = 1;
   // If positive, the answer has only rows that are among this many nearest of some vector.
-  // Several vectors then need to be the QuerySpec::request_vectors too.
   size_t k_per_vector = 0;
   // If positive, the most rows with one value of the first of QuerySpec::attribute_columns.
   size_t max_per_group = 0;
@@ -89,6 +89,7 @@ class RequestPlan {
   // Enters the earliest step of any plan.
   void EnterNextStep();
   void MergeResults();
+  void FinishAnswer();
   // Lets the plans continue from kAwaitDepth.
   void ResumePlans();
   // The misses of the codes beyond those that the plans allow for, or 0 if there are none.
@@ -100,6 +101,7 @@ class RequestPlan {
   float GetRadius(size_t vector_index) const;
 
   RequestSpec request_;
+  Metric metric_ = kL2;
   double recall_target_ = 0;
   Eligibility eligibility_;
   // At least one for each vector.

@@ -12,10 +12,12 @@ namespace flashvec {
 // Computes all outputs of a scan task. It is used like a ShardScanner.
 class TaskScanner {
  public:
-  void Reset(const Codec& codec, const ShardTask& task) {
+  // The optional `sibling` was reset for another task of the same request; see ReductionCollector.
+  void Reset(const Codec& codec, const ShardTask& task, const TaskScanner* sibling = nullptr) {
     scanner_.Reset(codec, task.vector, task.limit, task.filter, task.estimates_errors);
     collector_.Reset(codec, task.attribute_columns);
-    reductions_.Reset(codec, task.vector, task.request_vectors, task.filter);
+    reductions_.Reset(codec, task.vector, task.request_vectors,
+                      sibling != nullptr ? &sibling->reductions_ : nullptr);
   }
 
   void Scan(std::span<const char> list, std::span<const char> next_data = {}) {
@@ -31,7 +33,7 @@ class TaskScanner {
       scanner_.ComputeStatistics(task.lists, output.result, output.statistics);
     }
     collector_.CollectTuples(output.result.ids, output.tuples);
-    reductions_.CollectReductions(output.result.ids, output.distance_reductions);
+    reductions_.CollectReductions(output.result, output.distance_reductions);
   }
 
   void ReleaseEntries() {

@@ -1,101 +1,96 @@
 #include "index/scan/distance_reduction.h"
 
 #include <algorithm>
+#include <cmath>
+#include <cstring>
 #include <utility>
 
 #include "index/encoding/packed_ids.h"
+#include "index/kernels/selection.h"
 #include "index/routing/centroid_kernels.h"
-#include "index/scan/id_table.h"
+#include "util/grow_to.h"
 
 namespace flashvec {
 namespace {
 
-// `origin` may be empty.
-float ComputeRelativeOffset(std::span<const float> origin, std::span<const float> vector,
-                            std::span<const float> base_vector) {
-  double offset = 0;
-  for (size_t i = 0; i < origin.size(); ++i) {
-    offset -= origin[i] * (double{vector[i]} - base_vector[i]);
-  }
-  return static_cast<float>(offset);
-}
+constexpr size_t kChunkValueCount = 16'384;
 
 }  // namespace
 
 void ReductionCollector::Reset(const Codec& codec, std::span<const float> vector,
-                               std::span<const float> request_vectors, const CodeFilter* filter) {
+                               std::span<const float> request_vectors,
+                               const ReductionCollector* sibling) {
   codec_ = &codec;
-  filter_ = filter;
   ReleaseLists();
   if (request_vectors.empty()) return;
-  scorers_.emplace_back().Reset(vector);
-  for (size_t first = 0; first < request_vectors.size(); first += vector.size()) {
-    const std::span other_vector = request_vectors.subspan(first, vector.size());
-    if (!std::ranges::equal(other_vector, vector)) scorers_.emplace_back().Reset(other_vector);
+  scorer_ = sibling != nullptr ? sibling->scorer_
+                               : std::make_shared<RequestScorer>(codec, request_vectors);
+  vector_index_ = scorer_->FindVector(vector);
+}
+
+float* ReductionCollector::AllocateValues(size_t count) {
+  if (free_space_.size() < count) {
+    const size_t size = std::max(count, kChunkValueCount);
+    free_space_ = {chunks_.emplace_back(std::make_unique_for_overwrite<float[]>(size)).get(), size};
   }
+  return std::exchange(free_space_, free_space_.subspan(count)).data();
 }
 
 void ReductionCollector::AddList(std::span<const char> list) {
-  if (scorers_.size() < 2) return;
+  if (!vector_index_) return;
   const auto header = LoadUnaligned<ListHeader>(list.data());
   const Codec& codec = codec_->GetListCodec(header);
-  size_t eligible_count = header.entry_count;
-  if (filter_ != nullptr) {
-    eligible_count = entry_filter_.FindEntries(codec, *filter_, list.data(), header.entry_count);
-  }
-  if (eligible_count == 0) return;
-  if (std::exchange(offset_codec_, &codec) != &codec) {
-    offsets_.clear();
-    for (const ListScorer& scorer : scorers_) {
-      offsets_.push_back(
-          ComputeRelativeOffset(codec.GetDistanceOrigin(), scorer.query(), scorers_[0].query()));
-    }
-  }
-
-  std::vector<float> distances(RoundUp(header.entry_count, kMaxLaneCount));
-  std::vector<float> min_distances(distances.size(), kMaxDistance);
-  for (size_t i = 1; i < scorers_.size(); ++i) {
-    scorers_[i].ScoreList(codec, header, list.data(), {}, distances.data());
-    std::ranges::transform(distances, min_distances, min_distances.begin(),
-                           [offset = offsets_[i]](float distance, float min_distance) {
-                             return std::min(distance + offset, min_distance);
-                           });
-  }
-  scorers_[0].ScoreList(codec, header, list.data(), {}, distances.data());
-  for (size_t i = 0; i < eligible_count; ++i) {
-    const size_t entry = filter_ != nullptr ? entry_filter_.positions()[i] : i;
-    differences_.push_back(
-        {distances[entry] - min_distances[entry],
-         ReadPackedId(list.data() + codec.layout().ids_offset, codec.id_bits(), entry)});
-  }
+  const size_t count = header.entry_count;
+  const size_t id_bytes = GetPackedIdBytes(count, codec.id_bits());
+  float* data =
+      AllocateValues(2 * count + hwy::DivCeil(id_bytes + kPackedIdPadding, sizeof(float)));
+  scorer_->ScoreEntries(list.data(), *vector_index_, data, data + count);
+  std::memcpy(data + 2 * count, list.data() + codec.layout().ids_offset,
+              id_bytes + kPackedIdPadding);
+  lists_.push_back({header.packed_list_id, count, data});
 }
 
-void ReductionCollector::CollectReductions(std::span<const uint64_t> ids,
-                                           std::vector<float>& reductions) const {
-  reductions.assign(scorers_.empty() ? 0 : ids.size(), 0);
-  if (differences_.empty()) return;
-  IdTable id_table;
-  id_table.Assign(ids);
-  std::vector<std::pair<size_t, float>> copies;
-  id_table.FindIds(
-      differences_.size(), [this](size_t i) { return differences_[i].id; },
-      [&](size_t i, size_t index) { copies.emplace_back(index, differences_[i].distance); });
-  // This fixes the order of each sum.
-  std::ranges::sort(copies);
-  for (size_t begin = 0, end = 0; begin < copies.size(); begin = end) {
-    double sum = 0;
-    for (; end < copies.size() && copies[end].first == copies[begin].first; ++end) {
-      sum += copies[end].second;
-    }
-    reductions[copies[begin].first] =
-        static_cast<float>(std::max(0.0, sum / static_cast<double>(end - begin)));
+bool ReductionCollector::AverageCopies(const IdTable& ids, float max_distance,
+                                       std::vector<float>& reductions) const {
+  std::ranges::fill(reductions, 0);
+  std::vector<uint32_t> copy_counts(ids.size());
+  std::vector<uint32_t> entries;
+  for (const auto [packed_list_id, count, data] : lists_) {
+    GrowTo(count, entries);
+    const size_t near_count =
+        SelectInRange({data, count}, -HUGE_VALF, max_distance, /*first_index=*/0, entries.data());
+    const auto get_id = [packed_ids = reinterpret_cast<const char*>(data + 2 * count),
+                         id_bits = codec_->id_bits(), near_entries = entries.data()](size_t i) {
+      return ReadPackedId(packed_ids, id_bits, near_entries[i]);
+    };
+    ids.FindIds(near_count, get_id, [&](size_t i, size_t index) {
+      reductions[index] +=
+          (data[count + entries[i]] - reductions[index]) / static_cast<float>(++copy_counts[index]);
+    });
   }
+  return std::ranges::count(copy_counts, 0) == 0;
+}
+
+void ReductionCollector::CollectReductions(const ShardResult& result,
+                                           std::vector<float>& reductions) {
+  reductions.assign(scorer_ == nullptr ? 0 : result.ids.size(), 0);
+  if (lists_.empty() || reductions.empty()) return;
+  thread_local IdTable ids;
+  ids.Assign(result.ids);
+  // This fixes the order of each mean.
+  std::ranges::sort(lists_, {}, &StoredList::packed_list_id);
+  // Few entries are this near. The margin nearly always covers the differences between the scorers.
+  const auto [first, last] = std::ranges::minmax(result.distances);
+  if (AverageCopies(ids, last + (last - first) / 32, reductions)) return;
+  AverageCopies(ids, HUGE_VALF, reductions);
 }
 
 void ReductionCollector::ReleaseLists() {
-  scorers_.clear();
-  offset_codec_ = nullptr;
-  differences_ = std::vector<Neighbor>();
+  scorer_ = nullptr;
+  vector_index_.reset();
+  lists_.clear();
+  chunks_.clear();
+  free_space_ = {};
 }
 
 RowReductionScorer::RowReductionScorer(const Codec& codec, std::span<const float> vector,

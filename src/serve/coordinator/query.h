@@ -41,7 +41,7 @@ struct Query {
 
   // See QuerySpec::request_vectors.
   std::span<const float> GetRequestVectors() const {
-    if (request.k_per_vector() == 0 || request.vector_count() < 2) return {};
+    if (request.vector_count() < 2) return {};
     return request.query();
   }
 

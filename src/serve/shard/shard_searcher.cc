@@ -70,7 +70,8 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
   };
   absl::InlinedVector<ObjectPool<TaskScanner>::Lease, 1> scanners;
   for (const ShardTask* task : tasks) {
-    scanners.emplace_back(scanners_.AcquireObject())->Reset(scope.data().codec(), *task);
+    const TaskScanner* sibling = scanners.empty() ? nullptr : &*scanners.front();
+    scanners.emplace_back(scanners_.AcquireObject())->Reset(scope.data().codec(), *task, sibling);
   }
   const SharedLists lists(tasks);
   const auto scan_list = [&](size_t index, std::string_view list, std::string_view next_data) {
