@@ -22,6 +22,13 @@ def cluster(start_module_cluster):
     return start_module_cluster(nodes=2, workers=1, settings={"controller.auto_compaction": False})
 
 
+@pytest.fixture
+def stop_worker(cluster):
+    """Returns a function that keeps builds from finishing until `cluster.start`."""
+    yield lambda: cluster.kill("worker0")
+    cluster.start()
+
+
 def embed(model, ids, edition=0, dimension=16):
     """The vectors of two models are unrelated. Those of another `edition` differ slightly."""
     random = np.random.default_rng(model)
@@ -35,14 +42,14 @@ def assert_vectors(client, index, ids, expected_vectors, **options):
     np.testing.assert_allclose(rows.vectors, expected_vectors, atol=0.01)
 
 
-def test_tag_accepts_upserts_from_the_start_of_its_first_build(cluster):
+def test_tag_accepts_upserts_from_the_start_of_its_first_build(cluster, stop_worker):
     build_export(cluster, "early", IDS, embed(1, IDS), model_tag="v1")
     client = cluster.connect()
     new_vectors = embed(2, WRITTEN_IDS, edition=1, dimension=8)
     with pytest.raises(flashvec.FailedPreconditionError, match='not serve model_tag "v2"'):
         client.upsert("early", WRITTEN_IDS, new_vectors, model_tag="v2")
 
-    cluster.kill("worker0")
+    stop_worker()
     options = {"model_tag": "v2", "metric": "cosine", "as_of_revision": 0, "detach": True}
     build_export(cluster, "early", IDS, embed(2, IDS, dimension=8), **options)
     client.upsert("early", WRITTEN_IDS, embed(1, WRITTEN_IDS, edition=1), model_tag="v1")
@@ -157,20 +164,22 @@ def test_daily_build_of_a_new_space_keeps_its_upserts(cluster):
     assert_vectors(client, "daily", WRITTEN_IDS, embed(2, WRITTEN_IDS, edition=1))
 
 
-def test_version_of_another_space_is_refused_if_it_would_share_the_upserts(cluster):
-    build_export(cluster, "shared", IDS, embed(2, IDS), no_publish=True)
-    build_export(cluster, "shared", IDS, embed(1, IDS))
-    cluster.connect().upsert("shared", [1], embed(1, [1]))
-    error = cluster.run_failing("publish", "shared", 1, allow_space_change=True)
+@pytest.mark.parametrize("row_count", [12, ROW_COUNT])
+def test_version_of_another_space_is_refused_if_it_would_share_the_upserts(cluster, row_count):
+    index, ids = f"shared{row_count}", IDS[:row_count]
+    build_export(cluster, index, ids, embed(2, ids), no_publish=True)
+    build_export(cluster, index, ids, embed(1, ids))
+    cluster.connect().upsert(index, [1], embed(1, [1]))
+    error = cluster.run_failing("publish", index, 1, allow_space_change=True)
     assert "receives the upserts of the served version 2" in error
 
 
-def test_added_attribute_can_be_written_during_its_build_and_is_not_erased_silently(cluster):
+def test_added_attribute_is_writable_during_its_build_and_not_erased(cluster, stop_worker):
     vectors = embed(1, IDS)
     build_export(cluster, "colors", IDS, vectors, {"price": IDS})
     client = cluster.connect()
     client.upsert("colors", [0], vectors[:1], {"price": [5]})
-    cluster.kill("worker0")
+    stop_worker()
     attributes = {"price": IDS, "color": ["red"] * ROW_COUNT}
     build_export(cluster, "colors", IDS, vectors, attributes, detach=True)
     client.upsert("colors", [1], vectors[1:2], {"price": [5], "color": ["blue"]})

@@ -13,4 +13,4 @@ lacked it. Keeping the export's value on the nodes would need a read of the stor
 **Cost.** Until the build has finished, the attribute's type is unknown, so a value of the wrong type is accepted and
 becomes null.
 
-**Tests.** `test_added_attribute_can_be_written_during_its_build_and_is_not_erased_silently`.
+**Tests.** `test_added_attribute_is_writable_during_its_build_and_not_erased`.

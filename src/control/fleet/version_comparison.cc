@@ -6,6 +6,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/space/live_rows.h"
+#include "build/space/row_sample.h"
 #include "build/space/space_change.h"
 #include "catalog/records.h"
 #include "catalog/version_schema.h"
@@ -57,10 +58,13 @@ absl::Status CheckUpsertsAreSeparate(ObjectStore& store, const pb::IndexRecord& 
   // --allow-space-change is also how a version with lost objects is replaced.
   if (IsMissingOrDamaged(difference.status())) return absl::OkStatus();
   RETURN_IF_ERROR(difference.status());
-  if (difference->empty()) return absl::OkStatus();
+  const uint64_t row_count =
+      std::min(served.summary().vector_count(), candidate.summary().vector_count());
+  if (difference->empty() && row_count >= kMinDistributionRowCount) return absl::OkStatus();
   comparison.refusal = absl::FailedPreconditionError(
       absl::StrCat("version ", version, " receives the upserts of the served version ",
-                   served_version, ", but is in another embedding space: ", *difference,
+                   served_version, ", but may be in another embedding space: ",
+                   difference->empty() ? "one has too few rows for a comparison" : *difference,
                    "; build its input again with --allow-space-change, or with a new --model-tag"));
   return absl::OkStatus();
 }

@@ -96,6 +96,19 @@ TEST_F(TaskDispatcherTest, IgnoresDuplicateReportsAndSeparatesWorkersWithOneId) 
   EXPECT_EQ(stage.WaitForResultCount().value(), 2);
 }
 
+TEST(CrashingTaskTest, FailsItsStageAfterAFewWorkers) {
+  constexpr BuildControlOptions kShortLease = {.task_lease = std::chrono::milliseconds(100)};
+  TaskDispatcher dispatcher(kShortLease);
+  // Each worker polls once, and is then silent.
+  uint64_t session_id = 0;
+  const auto start_worker = [&](const StageUpdate&) {
+    dispatcher.StartPoll(CreateWorker(++session_id, "worker"), [](const auto&) {}, false);
+    return absl::OkStatus();
+  };
+  EXPECT_THAT(dispatcher.RunStage({kShortLease, "stage", CreateFakeTasks(1), {}}, {}, start_worker),
+              IsError(absl::StatusCode::kAborted, "workers died while they ran task 0"));
+}
+
 TEST_F(TaskDispatcherTest, LargeTaskWaitsForIdleThreadsOfOneWorkerAndKeepsThemIdle) {
   std::vector<pb::Task> tasks = CreateFakeTasks(2);
   tasks[0].set_extra_thread_count(1);
