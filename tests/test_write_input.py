@@ -162,13 +162,13 @@ def test_id_lists_that_pandas_writes_by_default_need_an_option(cluster, tmp_path
     assert list_missing_ids(cluster, command) == [0, 1, 2]
 
 
-def test_commands_write_for_builds_that_are_not_published_yet(cluster, tmp_path):
+def test_commands_write_for_builds_that_are_not_published_yet(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1)
     columns = {"id": IDS, "old": list(VECTORS), "new": list(VECTORS[:, :3]), "price": IDS}
     path = write_table(tmp_path / "items.parquet", **columns)
     cluster.build("pending", path, embedding_column="old", **OPTIONS)
     options = {"embedding_column": "new", "attribute_columns": "price", "model_tag": "v2"}
     cluster.pause("worker0")
-    cluster.pause("worker1")
     version = cluster.build("pending", path, no_publish=True, detach=True, **OPTIONS, **options)[
         "version"
     ]
@@ -182,7 +182,6 @@ def test_commands_write_for_builds_that_are_not_published_yet(cluster, tmp_path)
     assert "--embedding-column" in cluster.run_failing("upsert", "pending", **write_row(0))
     cluster.run("upsert", "pending", embedding_column="new", **write_row(0))
     cluster.resume("worker0")
-    cluster.resume("worker1")
     cluster.run("attach", "pending", version)
     cluster.run("upsert", "pending", **write_row(1))
     cluster.run("publish", "pending", version)
