@@ -42,9 +42,9 @@ PendingSchemas ListPendingSchemas(const pb::IndexRecord& index) {
   }
   PendingSchemas schemas;
   for (const auto& [input_version, schema] : schemas_by_input_version) {
-    const uint64_t served_version = FindCurrentVersion(index, schema.model_tag);
-    if (served_version == 0 ||
-        input_version > GetExportBuild(index.versions().at(served_version).summary())) {
+    const auto served = index.versions().find(FindCurrentVersion(index, schema.model_tag));
+    if (served == index.versions().end() ||
+        input_version > GetExportBuild(served->second.summary())) {
       schemas[schema.model_tag] = schema;
     }
   }
