@@ -24,6 +24,20 @@ that calibration has never seen: more lists at once, and then further batches or
 The ball has twice the squared distance of the farthest affected query from their mean. If the kind is not a region, as
 with the largest k, it covers about all traffic. A compaction keeps the regions, and a calibration drops them.
 
+## Few distinct queries
+
+These single runs send a narrow topic to 20,000 `tower` rows at k = 100. The stored sample completes that of the recalibration.
+
+| Distinct queries | Recall at first | After a recalibration | With a shortfall region |
+| --- | --- | --- | --- |
+| 200 | 0.62 | 0.93 | Not needed |
+| 60 | 0.61 | 0.94 | Not needed |
+| 20 | 0.61 | 0.57 | 0.95 |
+| 5 | 0.67 | 0.84, which is within the noise of five queries | Not started |
+
+I had expected the recalibration always to help. With 20 queries a second one gave 0.60, for a reason that I have not found.
+A region therefore follows the first correction that had under 300 live queries and has not helped.
+
 ## What remains
 
 The estimate of a query's misses is not a proof. If an audit finds a shortfall inside a region, the controller only

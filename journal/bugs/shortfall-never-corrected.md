@@ -13,6 +13,9 @@ and counted as an unfinished rebuild. The rebuild copied the whole request of th
 original, and ignore the hold. The rebuild copies only the list options. If no calibration is possible or helps, the
 queries get a [shortfall region](../shortfall-regions.md). `status` shows each shortfall.
 
+Traffic with under 30 distinct queries was not judged at all. It is now, after 100 requests, with the variance of the
+recall model.
+
 **Cost.** A correction is now published during the hold of a rollback, and a rebuild then unloads the withdrawn version.
 
 **Tests.** `test_drift_corrections.py`, `AHoldDoesNotStopTheCorrectionOfTheServedVersion`.

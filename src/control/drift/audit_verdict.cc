@@ -23,6 +23,8 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMinQueryCount = 30;
+// Fewer distinct queries are judged once this many requests show that the traffic has no others.
+constexpr size_t kMinRepeatedRequestCount = 100;
 constexpr double kStandardErrorCount = 3;
 constexpr double kMaxShareTestProbability = 1e-4;
 
@@ -154,8 +156,9 @@ std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests,
       low_answers);
 }
 
-std::optional<RecallViolation> CheckQueriesNearDeniedIds(Answers answers, double target) {
-  std::erase_if(answers, [](const AuditedAnswer* answer) { return !answer->is_near_denied_ids; });
+// For distinct queries that may be too few to measure their variance.
+std::optional<RecallViolation> CheckSmallKind(const Answers& answers, std::string_view description,
+                                              double standard_error_count, double target) {
   if (answers.empty()) return std::nullopt;
   double variance_sum = 0;
   for (const AuditedAnswer* answer : answers) {
@@ -163,12 +166,17 @@ std::optional<RecallViolation> CheckQueriesNearDeniedIds(Answers answers, double
   }
   const double standard_error = std::sqrt(variance_sum) / static_cast<double>(answers.size());
   const double mean = GetRecallMoments(answers).GetMean();
-  if (!IsRecallBelow(mean + kStandardErrorCount * standard_error, target - kKindTolerance)) {
+  if (!IsRecallBelow(mean + standard_error_count * standard_error, target - kKindTolerance)) {
     return std::nullopt;
   }
-  return MakeViolation(absl::StrFormat("the %d queries near denied ids have a mean recall of %.3f",
-                                       answers.size(), mean),
+  return MakeViolation(absl::StrFormat("the %d queries %s have a mean recall of %.3f",
+                                       answers.size(), description, mean),
                        answers);
+}
+
+std::optional<RecallViolation> CheckQueriesNearDeniedIds(Answers answers, double target) {
+  std::erase_if(answers, [](const AuditedAnswer* answer) { return !answer->is_near_denied_ids; });
+  return CheckSmallKind(answers, "near denied ids", kStandardErrorCount, target);
 }
 
 // Returns the indices below `count` in ascending order of `get_key`.
@@ -280,7 +288,10 @@ std::optional<RecallViolation> CheckAnswers(std::span<const AuditedAnswer> answe
   const auto [distinct, effective_count] = RemoveRepeats(answers);
   const double target = version.recall().target();
   if (auto violation = CheckQueriesNearDeniedIds(distinct, target)) return violation;
-  if (distinct.size() < kMinQueryCount) return std::nullopt;
+  if (distinct.size() < kMinQueryCount) {
+    if (answers.size() < kMinRepeatedRequestCount) return std::nullopt;
+    return CheckSmallKind(distinct, "of all requests", kKindStandardErrorCount, target);
+  }
   const SampleMoments query_recalls = GetRecallMoments(distinct);
   Answers requests;
   for (const AuditedAnswer& answer : answers) requests.push_back(&answer);

@@ -50,7 +50,8 @@ struct RecallViolation {
 // by lists read or by the distance from other queries. One query with 2% of the requests is also a
 // kind if its recall is exceptional or makes the mean miss the target. The mean and the shares
 // count both distinct queries and requests. `answers` must be in an order that does not depend on
-// their recall. The queries near denied ids are a kind, however few they are.
+// their recall. The queries near denied ids are a kind, however few they are, and so are all
+// queries of traffic that repeats a few.
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version);
 

@@ -68,6 +68,19 @@ TEST_F(AuditVerdictTest, DetectsASingleQueryNearDeniedIds) {
   EXPECT_THAT(GetViolation().description, HasSubstr("near denied ids"));
 }
 
+TEST_F(AuditVerdictTest, JudgesTrafficThatRepeatsAFewQueries) {
+  for (const double recall : {0.88, 0.8}) {
+    answers_.clear();
+    AddAnswers(10, recall);
+    EXPECT_EQ(GetViolation().description, "none");
+    const std::vector<AuditedAnswer> distinct = answers_;
+    for (int repeat = 0; repeat < 10; ++repeat) {
+      answers_.insert(answers_.end(), distinct.begin(), distinct.end());
+    }
+    EXPECT_THAT(GetViolation().description, HasSubstr(recall < 0.85 ? "10 queries" : "none"));
+  }
+}
+
 TEST_F(AuditVerdictTest, DetectsASmallShortfallOfTheMean) {
   AddAnswers(1000, 0.894);
   EXPECT_THAT(GetViolation().description, HasSubstr("1000 answers have a mean"));

@@ -95,7 +95,10 @@ void DriftCorrector::TrackVersion(const v1::VersionInfo& version) {
   next_step_.reset();
   has_failed_in_outage_ = false;
   // Any other build may have new data, or another embedding space.
-  if (std::exchange(build_version_, 0) != original_version) backoff_.ClearCorrections();
+  if (std::exchange(build_version_, 0) != original_version) {
+    backoff_.ClearCorrections();
+    had_few_queries_ = false;
+  }
 }
 
 void DriftCorrector::TrackViolation(const std::optional<RecallViolation>& violation) {
@@ -109,9 +112,9 @@ void DriftCorrector::TrackViolation(const std::optional<RecallViolation>& violat
   spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_.version(),
                index_, version_.summary().recall().target(), violation->description);
   detection_time_ = Clock::now();
-  // The next correction may be hours away.
+  // The next correction may be hours away, or would have the same few queries as the last.
   if (!backoff_.HasExpired(*detection_time_) &&
-      backoff_.HasRepeatedCorrection(violation_.queries)) {
+      (had_few_queries_ || backoff_.HasRepeatedCorrection(violation_.queries))) {
     next_step_ = Step::kShortfallRegion;
   }
 }
@@ -189,7 +192,8 @@ absl::Status DriftCorrector::StartStep(Step step) {
   if (!request) return AddShortfallRegion(manifest);
   ASSIGN_OR_RETURN(const pb::LiveQueries queries, FetchWeightedQueries());
   // The build completes a small sample with the stored one.
-  if (CountLiveQueries(queries) < (manifest.has_query_sample() ? 1 : kMinCalibrationQueryCount)) {
+  had_few_queries_ = CountLiveQueries(queries) < kMinCalibrationQueryCount;
+  if (had_few_queries_ && (queries.values().empty() || !manifest.has_query_sample())) {
     // Nothing was spent, so the backoff need not grow.
     backoff_.ResetInterval();
     return AddShortfallRegion(manifest);

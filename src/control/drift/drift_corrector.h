@@ -68,6 +68,8 @@ class DriftCorrector {
   std::optional<Step> next_step_;
   // Whether a build for `version_` has failed with an error that may be transient.
   bool has_failed_in_outage_ = false;
+  // Whether the live queries of the last correction were too few for a calibration of their own.
+  bool had_few_queries_ = false;
   CorrectionBackoff backoff_;
 };
 
