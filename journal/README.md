@@ -36,6 +36,8 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Exact neighbors inside the build](exact-neighbors.md)
 - [The first detection of drift](recall-drift.md)
 - [Auditing live answers exactly](exact-audit.md)
+- [The last resort for a detected shortfall](shortfall-regions.md)
+- [Regions in which writes are concentrated](changed-regions.md)
 
 ## Requests and filters
 
@@ -48,10 +50,19 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 ## Writes
 
 - [A durable, ordered log in the object store](write-log.md)
+- [Lost objects of a write log](lost-log-objects.md)
+- [A store that is older than the catalog](restored-store.md)
+- [Carrying the outcome of a write through every layer](write-outcomes.md)
+- [How long request ids are remembered](request-id-retention.md)
+- [Admission of writes](write-admission.md)
 - [Writes in the clients and the command line](client-writes.md)
+- [Reading the files of a write with the columns of the index](index-columns.md)
+- [Upserts across models](upserts-across-models.md)
+- [Detecting an export that is older than its revision](export-revision-check.md)
 - [Searching upserted rows](written-rows.md)
 - [Updating an attribute without its vector](attribute-updates.md)
 - [When and how to compact](compaction.md)
+- [Compacting a version before it is loaded](catch-up-compaction.md)
 - [Queries beside sustained writes](write-turnover.md)
 
 ## Builds
@@ -140,4 +151,4 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 
 ## Bugs
 
-[bugs/](bugs) has one entry for each defect, with its cause and its fix. [Known issues](../docs/reference/known-issues.md) lists those that are open.
+[bugs/](bugs) has one entry for each defect, with its cause and its fix. The [README](../README.md#known-issues) lists those that are open.

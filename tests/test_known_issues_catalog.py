@@ -1,4 +1,4 @@
-"""Open bugs of the catalog; see docs/reference/known-issues.md."""
+"""Open bugs of the catalog; see the README."""
 
 import time
 

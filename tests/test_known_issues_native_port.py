@@ -1,4 +1,4 @@
-"""An open bug of node availability; see docs/reference/known-issues.md."""
+"""An open bug of node availability; see the README."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Open bugs of the query path; see docs/reference/known-issues.md."""
+"""Open bugs of the query path; see the README."""
 
 import numpy as np
 import pytest

@@ -1,4 +1,4 @@
-"""Open bugs after a restore of etcd or a backup; see docs/reference/known-issues.md."""
+"""Open bugs after a restore of etcd or a backup; see the README."""
 
 import re
 import shutil

@@ -1,4 +1,4 @@
-"""Open bugs of TLS and the listeners' limits; see docs/reference/known-issues.md."""
+"""Open bugs of TLS and the listeners' limits; see the README."""
 
 import contextlib
 import socket

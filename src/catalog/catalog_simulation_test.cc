@@ -188,7 +188,7 @@ TEST(CatalogSimulationTest, ACloneEndsTheLeaseOfAReachableOriginal) {
   }
 }
 
-// An expected failure (docs/reference/known-issues.md). n0 must not serve without the new changes.
+// An expected failure (see the README). n0 must not serve without the new changes.
 TEST(CatalogSimulationTest, KnownIssueAnIsolatedOriginalServesStaleDataInAClusterOfOneOrTwoNodes) {
   for (const int node_count : {1, 2}) {
     SCOPED_TRACE(testing::Message() << node_count << " nodes");
@@ -319,7 +319,7 @@ TEST(CatalogSimulationTest, EvictedNodesServeWithoutAMajorityAndReplaceMembersTh
   }
 }
 
-// An expected failure; see docs/reference/known-issues.md. n0 reaches the leader, and should serve.
+// An expected failure; see the README. n0 reaches the leader, and should serve.
 TEST(CatalogSimulationTest, KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachablePeersHaveRestarted) {
   CatalogSimulation simulation(3, 0);
   simulation.Run(seconds(1));
@@ -331,7 +331,7 @@ TEST(CatalogSimulationTest, KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachableP
   EXPECT_OK(simulation.violation());
 }
 
-// An expected failure; see docs/reference/known-issues.md. The first change should be acknowledged.
+// An expected failure; see the README. The first change should be acknowledged.
 TEST(CatalogSimulationTest, KnownIssueChangesNeedForceAfterACrashedMajorityHasMoved) {
   CatalogSimulation simulation(3, 0);
   simulation.EnableMembershipFaults();

@@ -317,7 +317,7 @@ TEST_F(LoadedMajorityTest, AVersionWithAsManyNodesAsTheServedOneNeedsNoMajority)
   EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
-// An expected failure; see docs/reference/known-issues.md. Version 1 should stay current.
+// An expected failure; see the README. Version 1 should stay current.
 TEST_F(LoadedMajorityTest, KnownIssueAnUnloadedReplicaOfTheServedVersionEndsTheWait) {
   ASSERT_OK(PublishManually(2));
   // Each node still has the manifest and three of the four shards.
@@ -329,7 +329,7 @@ TEST_F(LoadedMajorityTest, KnownIssueAnUnloadedReplicaOfTheServedVersionEndsTheW
   EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
-// An expected failure; see docs/reference/known-issues.md. Version 1 should stay current.
+// An expected failure; see the README. Version 1 should stay current.
 TEST_F(LoadedMajorityTest, KnownIssueAShortOutagePublishesACanaryWithoutAMajority) {
   ASSERT_OK(PublishInMode(2, v1::PUBLISH_MODE_LOAD));
   RunRound(options_.straggler_timeout);
