@@ -45,7 +45,14 @@ The first remains as the last guard. A reservation scales the node's measured RA
 Reserving a whole second delta would block every drain above half of the budget. Instead a second subscription replays only the new
 shard's row index, which is a function of the log alone. It never passes the live delta, which adopts the index at an equal revision.
 
-## Not covered
+## Written rows in the admission of queries
 
-A silent node limits nothing. If it has the only replica of a shard, the other nodes see only the ids of that shard's upserts, and only
-the limit of upserted rows bounds what it must replay.
+The time of a serving thread in the search of written rows was added to its time per byte of lists, so that the admission of queries
+would expect it. That gained nothing and was not kept. One thread served 200,000 rows of which 60% were replaced, with a timeout of 25 ms
+and 1.5 times its capacity offered. Three alternating runs gave a goodput of 251, 248 and 253 queries/s without it, and 182, 230 and 227 with it.
+
+## A shard whose nodes are silent
+
+A silent node limits nothing, and the nodes that hold other shards normally bound its upserts, since those are spread evenly. With one
+shard, the others see only ids. So once the catalog shows all nodes of a shard as down, a node without any shard reserves one. Reserving
+every such shard would refuse writes whenever many nodes restart. The seconds until the catalog shows it are not covered.

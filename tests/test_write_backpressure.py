@@ -173,3 +173,21 @@ def test_shard_move_adds_only_the_rows_of_that_shard(start_cluster):
     assert [search_rows(client, filter=condition) for condition in filters] == expected_rows
     assert earlier_mb < read_memory_mb(cluster, "node0")
     assert max(samples) < 1.6 * earlier_mb
+
+
+def test_upserts_for_a_stopped_only_replica_stay_within_its_budget(start_cluster):
+    settings = MANUAL_COMPACTION | {"node.write_memory_mb": BUDGET_MB}
+    cluster = start_cluster(nodes=3, workers=1, replicas=1, settings=settings)
+    build_index(cluster, shards=1)
+    nodes = ["node0", "node1", "node2"]
+    client = cluster.connect()
+    assert [try_upsert(client, number) for number in range(4)] == [None] * 4
+    wait_until(lambda: max(read_memory_mb(cluster, node) for node in nodes) > 1)
+    nodes.sort(key=lambda node: read_memory_mb(cluster, node))
+    client = cluster.connect(nodes[0])
+    cluster.kill(nodes[-1])
+    wait_until(lambda: read_memory_mb(cluster, nodes[0]) > 1)
+    assert any(try_upsert(client, number) for number in range(4, 4 * BUDGET_MB))
+    cluster.restart(nodes[-1])
+    search_rows(client)
+    assert read_memory_mb(cluster, nodes[-1]) < 1.1 * BUDGET_MB

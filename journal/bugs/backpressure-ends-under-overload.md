@@ -14,4 +14,4 @@ and admits nothing without a report. Its queue has one limit for all indexes.
 **Cost.** Each node sends 2 reports a second, and up to 50 during writes. A bulk load stalls for up to 3 s when a node dies, and
 runs at a quarter of a node's speed while that catches up. A call that takes over 0.2 s to apply no longer overlaps with the next.
 
-**Tests.** `WriteAccountTest`, `LogServiceTest.ANewLeaderAdmitsNoWriteWithoutALoadReport`, and the first two of `test_write_backpressure.py`.
+**Tests.** `WriteAccountTest`, `LogServiceTest.ANewLeaderAdmitsNoWriteWithoutALoadReport`, `test_concurrent_writes_to_several_indexes_stay_within_the_budget`.

@@ -10,7 +10,7 @@ a node's shards replayed the whole delta beside the old one, without any limit.
 
 **Fix.** A node [reserves](../write-admission.md) the writes after the base revision of each running compaction, and what a loading
 version or shard will need. One that still does not fit stops, until RAM is free. A shard move replays only that shard's rows,
-which the live delta then adopts.
+which the live delta then adopts. The two cases now peak at 356 and 512 MiB.
 
 **Cost.** The writes during a compaction count twice, so without workers they are refused earlier: at 61% of the budget in
 real use if the compaction started at a third. A publication that does not fit within 15 s fails, and such a shard move waits.

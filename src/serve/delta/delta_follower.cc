@@ -107,6 +107,7 @@ uint64_t DeltaFollower::EstimateMemoryBytes(uint64_t base_revision, double row_s
   const std::lock_guard lock(mutex_);
   const double own_cost = costs_.GetCostAfter(0).GetBytes(own_row_share);
   const double cost = costs_.GetCostAfter(base_revision).GetBytes(row_share, delta_count);
+  if (own_row_share == 0 && row_share > 0) return static_cast<uint64_t>(cost);
   // The fixed size of a small delta says nothing about that of further rows.
   const double ratio = memory_bytes / std::max(own_cost, 1.0);
   return static_cast<uint64_t>(cost * (cost > own_cost ? std::min(ratio, 1.0) : ratio));

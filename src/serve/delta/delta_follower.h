@@ -27,6 +27,8 @@ struct DeltaAssignment {
   bool is_serving = false;
   // One of `local_shards` is not ready on any node.
   bool lacks_replica = false;
+  // All nodes of some shard are down.
+  bool has_unavailable_shard = false;
   // See SubscriptionOptions.
   LeaseTime current_time = LeaseTime::min();
 };

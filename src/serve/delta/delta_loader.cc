@@ -102,10 +102,15 @@ void DeltaLoader::UpdateEntry(const DeltaAssignment& assignment, Entry& entry) {
   if (is_complete || (entry.pending && entry.pending->local_shards() != missing.local_shards)) {
     RetireFollower(entry.pending);
   }
+  // No node would count the upserted rows otherwise, and this one may have to take over the shard.
+  if (is_complete && assignment.local_shards.empty() && assignment.has_unavailable_shard) {
+    entry.pending_row_share = 1.0 / assignment.manifest->shards_size();
+  }
   if (is_complete || entry.is_required) entry.stopped_bytes = 0;
-  if (is_complete || entry.stopped_bytes > 0) return;
-
+  if (entry.stopped_bytes > 0) return;
   entry.has_failed = false;
+  if (is_complete) return;
+
   if (entry.pending == nullptr) {
     const auto count_memory = [this](int64_t change) {
       memory_bytes_ += change;
@@ -122,6 +127,7 @@ void DeltaLoader::UpdateEntry(const DeltaAssignment& assignment, Entry& entry) {
   if (entry.active == nullptr && entry.pending->subscription().HasCaughtUp()) {
     entry.active = std::move(entry.pending);
     entry.is_required = false;
+    entry.pending_row_share = 0;
   }
 }
 
@@ -178,7 +184,8 @@ const DeltaFollower* DeltaLoader::FindLargestDelta(const std::string& index,
 }
 
 uint64_t DeltaLoader::EstimatePendingBytes(const DeltaKey& key, const Entry& entry) const {
-  if (entry.has_failed || (entry.pending == nullptr && entry.stopped_bytes == 0)) return 0;
+  const bool is_complete = entry.pending == nullptr && entry.stopped_bytes == 0;
+  if (entry.has_failed || (is_complete && entry.pending_row_share == 0)) return 0;
   const auto& [index, model_tag, first_shard_id, base_revision] = key;
   const bool is_new_version = entry.active == nullptr;
   const DeltaFollower* source =
@@ -245,7 +252,7 @@ std::map<std::string, DeltaLoader::IndexUsage> DeltaLoader::MeasureUsage() {
     usage.byte_count += GetBytes(entry.active) + pending_bytes;
     usage.max_delta_bytes = std::max(usage.max_delta_bytes, GetBytes(entry.active));
     ++usage.delta_count;
-    if (entry.pending != nullptr) usage.row_share += entry.pending_row_share;
+    usage.row_share += entry.pending_row_share;
     if (entry.active == nullptr) continue;
     usage.row_share += entry.active->GetRowShare();
     entry.active->SetPendingBytes(pending_bytes);

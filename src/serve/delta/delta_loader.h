@@ -60,7 +60,8 @@ class DeltaLoader final : public WriteMemoryBudget {
     std::shared_ptr<DeltaFollower> active;
     // Becomes `active` once it has caught up. If that exists, it replays only the missing shards.
     std::shared_ptr<DeltaFollower> pending;
-    // The share of the upserted rows that belongs to the shards of `pending`.
+    // The share of the upserted rows that belongs to the shards of `pending`, or that is reserved
+    // without it.
     double pending_row_share = 0;
     std::set<uint64_t> versions;
     // Queries fail until `pending` has caught up, so it is not stopped for lack of RAM.

@@ -1,7 +1,10 @@
 #include "serve/state/delta_assignment.h"
 
 #include <algorithm>
+#include <string>
 #include <vector>
+
+#include "catalog/records.h"
 
 namespace flashvec {
 namespace {
@@ -23,6 +26,16 @@ bool LacksReplica(const VersionData& version, const LoadedState& state) {
   return std::ranges::any_of(version.shard_ids(), [&](uint64_t shard_id) {
     const auto assignment = state.assignments.find(shard_id);
     return assignment != state.assignments.end() && assignment->second.lacks_replica;
+  });
+}
+
+bool HasUnavailableShard(const Catalog& catalog, const pb::IndexRecord& index,
+                         const VersionData& version) {
+  return std::ranges::any_of(version.shard_ids(), [&](uint64_t shard_id) {
+    const auto placement = index.placements().find(shard_id);
+    return placement != index.placements().end() &&
+           std::ranges::none_of(ListReplicaNodes(placement->second),
+                                [&](const std::string& id) { return catalog.IsNodeAvailable(id); });
   });
 }
 
@@ -52,6 +65,7 @@ void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView
                            .empty_shards = version.empty_shards(),
                            .is_serving = IsCurrentVersion(*index, version.version()),
                            .lacks_replica = LacksReplica(version, state),
+                           .has_unavailable_shard = HasUnavailableShard(catalog, *index, version),
                            .current_time = FindLastTimeWithoutWrites(previous, index->name())});
   }
   for (size_t i = 0; const auto& [follower, error] : loader.AssignDeltas(assignments)) {
