@@ -237,3 +237,25 @@ def test_rollback_of_one_tag_does_not_hold_the_canary_job_of_another(cluster, tm
     np.save(tmp_path / "queries.npy", embed(2, IDS[:100] + ROW_COUNT))
     options = {"model_tag": "v2", "canary_queries": tmp_path / "queries.npy"}
     assert "is published" in build_export(cluster, "held", IDS, embed(2, IDS), **options).stdout
+
+
+def test_export_may_begin_between_the_two_upserts_of_a_row(cluster):
+    build_export(cluster, "paired", IDS, embed(1, IDS), model_tag="v1")
+    build_export(cluster, "paired", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+    client = cluster.connect()
+    revision = client.upsert("paired", IDS[:20], embed(2, IDS[:20]), model_tag="v2")
+    client.upsert("paired", IDS[:23], embed(1, IDS[:23]), model_tag="v1")
+    options = {"model_tag": "v2", "as_of_revision": revision, "check": False}
+    build = build_export(cluster, "paired", IDS, embed(2, IDS), **options)
+    assert "lacks 3 rows, such as id 20," in build.stderr
+
+
+def test_upserts_from_before_a_model_existed_hide_no_row_that_an_unpublished_tag_lacks(cluster):
+    build_export(cluster, "undone", IDS, embed(1, IDS), model_tag="v1")
+    client = cluster.connect()
+    revision = client.upsert("undone", IDS[:20], embed(1, IDS[:20]))
+    build_export(cluster, "undone", IDS, embed(2, IDS), model_tag="v2", as_of_revision=revision)
+    cluster.run("set-default", "undone", model_tag="v2")
+    cluster.run("unpublish", "undone", model_tag="v1")
+    client.upsert("undone", IDS[:20], embed(2, IDS[:20], edition=1))
+    assert "lacks 20 rows" in cluster.run("publish", "undone", 1, check=False).stderr

@@ -7,6 +7,6 @@ Found by a review, and reproduced by an independent test (models).
 **Cause.** The internal method required a weaker role than the public one, and one file of secrets went to every host.
 
 **Fix.** An append needs the cluster token and the write token, so controllers need the latter too. Nodes of 0.5.0 do not send it, so the leader accepts appends without
-it while such a node is registered in etcd, to which workers have no access. Workers get only the cluster token. They can still write to the object store, and so to the log in it.
+it while such a node is registered in etcd, to which workers have no access. The first version of that refused the writes of such a node during its shutdown, as an independent test of the upgrade found; they now get `UNAVAILABLE`. Workers get only the cluster token. They can still write to the object store, and so to the log in it.
 
-**Tests.** `LogServiceTest.AnAppendNeedsTheWriteTokenOnceAllNodesSendIt`, `tests/test_deployment_credentials.py` and `tests/test_kubernetes.py`.
+**Tests.** `LogServiceTest.AnAppendNeedsTheWriteTokenOnceAllNodesSendIt`, `tests/test_deployment_credentials.py`, `tests/test_kubernetes.py` and `FleetWriteLogsTest`.

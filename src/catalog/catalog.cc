@@ -65,6 +65,22 @@ absl::Status ApplyEvent(const EtcdEvent& event, Catalog& catalog) {
   return absl::OkStatus();
 }
 
+absl::Status CheckNoNodeIsOutdated(const Catalog& catalog, std::string_view action,
+                                   absl::FunctionRef<bool(const pb::NodeRecord&)> is_outdated) {
+  std::vector<std::string_view> node_ids;
+  for (const auto& [node_id, node] : catalog.nodes) {
+    // A member without a lease may only be paused or cut off.
+    const bool may_run =
+        catalog.IsNodeRunning(node_id) ||
+        (!node->is_withdrawn() && ContainsNode(catalog.cluster->members(), node_id));
+    if (may_run && is_outdated(*node)) node_ids.push_back(node_id);
+  }
+  if (node_ids.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "nodes of an earlier release cannot ", action, "; upgrade ", absl::StrJoin(node_ids, ", "),
+      " first, or remove a lost node with remove-node"));
+}
+
 }  // namespace
 
 std::string GetIndexKey(std::string_view index) { return absl::StrCat(kIndexPrefix, index); }
@@ -121,17 +137,14 @@ bool Catalog::IsNodeAvailable(std::string_view node_id) const {
 }
 
 absl::Status Catalog::CheckNodesReadFormat(uint32_t format_version) const {
-  std::vector<std::string_view> node_ids;
-  for (const auto& [node_id, node] : nodes) {
-    // A member without a lease may only be paused or cut off.
-    const bool may_run = IsNodeRunning(node_id) ||
-                         (!node->is_withdrawn() && ContainsNode(cluster->members(), node_id));
-    if (may_run && node->max_format_version() < format_version) node_ids.push_back(node_id);
-  }
-  if (node_ids.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat(
-      "nodes of an earlier release cannot read format ", format_version, "; upgrade ",
-      absl::StrJoin(node_ids, ", "), " first, or remove a lost node with remove-node"));
+  return CheckNoNodeIsOutdated(
+      *this, absl::StrCat("read format ", format_version),
+      [&](const pb::NodeRecord& node) { return node.max_format_version() < format_version; });
+}
+
+absl::Status Catalog::CheckNodesAreUpgraded(std::string_view action) const {
+  return CheckNoNodeIsOutdated(*this, action,
+                               [](const pb::NodeRecord& node) { return node.release().empty(); });
 }
 
 bool Catalog::IsNodeDraining(std::string_view node_id) const {

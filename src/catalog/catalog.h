@@ -72,6 +72,8 @@ struct Catalog : CatalogRecords {
   // Returns FAILED_PRECONDITION, naming them, if running nodes or members that have not shut down
   // cannot read `format_version`.
   absl::Status CheckNodesReadFormat(uint32_t format_version) const;
+  // The same for nodes of release 0.5.0 or earlier. `action` completes "cannot".
+  absl::Status CheckNodesAreUpgraded(std::string_view action) const;
   bool IsNodeDraining(std::string_view node_id) const;
   // True if the node is available and holds an intact copy of the shard.
   bool IsReplicaReady(std::string_view node_id, uint64_t shard_id) const;

@@ -151,10 +151,8 @@ absl::Status LogLeader::AuthorizeAppend(const pb::AppendRequest& request,
                                         const Security& security) const {
   const absl::StatusOr<RoleSet> roles = security.Authenticate(request.write_token());
   if (roles.ok() && roles->Contains(Role::kWrite)) return absl::OkStatus();
-  if (!catalog_->DoAllNodesSendWriteToken()) return absl::OkStatus();
-  if (catalog_->CountRunningNodes() == 0) {
-    return absl::UnavailableError("the leader does not yet know the releases of the nodes");
-  }
+  absl::Status status = catalog_->AuthorizeAppendWithoutToken();
+  if (!absl::IsPermissionDenied(status)) return status;
   return absl::PermissionDeniedError(
       "the method requires the write token; nodes and controllers need the same "
       "security.write_token");

@@ -51,8 +51,9 @@ class LogCatalog {
   // These two do no I/O. The list also has the nodes that are down.
   virtual size_t CountRunningNodes() = 0;
   virtual std::set<std::string> ListNodeIds() = 0;
-  // False while a node of release 0.5.0 runs. Does no I/O.
-  virtual bool DoAllNodesSendWriteToken() = 0;
+  // Nodes of release 0.5.0 send no write token. Returns OK while one runs, UNAVAILABLE while one
+  // may run, and otherwise PERMISSION_DENIED. Does no I/O.
+  virtual absl::Status AuthorizeAppendWithoutToken() = 0;
   // See head_record.h.
   virtual absl::StatusOr<pb::LogHeads> ReadHeads() = 0;
   virtual absl::Status WriteHeads(const pb::LogHeads& heads) = 0;

@@ -72,7 +72,9 @@ class FakeCatalog final : public LogCatalog {
   pb::LogHeads heads;
   std::set<std::string> node_ids;
   std::atomic<size_t> node_count = 0;
-  bool DoAllNodesSendWriteToken() override { return !has_old_node; }
+  absl::Status AuthorizeAppendWithoutToken() override {
+    return has_old_node ? absl::OkStatus() : absl::PermissionDeniedError("");
+  }
 
   std::atomic<bool> has_old_node = false;
   std::atomic<uint64_t> term = 0;
@@ -252,7 +254,6 @@ TEST_F(LogServiceTest, ARefusalAfterAnAttemptWithoutAResultIsAnUnknownOutcome) {
 }
 
 TEST_F(LogServiceTest, AnAppendNeedsTheWriteTokenOnceAllNodesSendIt) {
-  catalog_->node_count = 1;
   const SecurityOptions worker_options = {.cluster_token = std::string(kMinTokenBytes, 'c')};
   SecurityOptions node_options = worker_options;
   node_options.write_token = std::string(kMinTokenBytes, 'w');

@@ -29,6 +29,17 @@ constexpr uint64_t kPartGrowthFactor = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kPairingTimeout = std::chrono::seconds(3);
 
+// The pair of an upsert just after the export's revision may be among this many earlier calls.
+constexpr uint64_t kEarlierCallCount = 256;
+
+// A served tag whose upserts need one for the version, before or after them.
+struct OtherTag {
+  std::string name;
+  // Until the tag's first upsert in the log, only the version's upserts above this revision await a
+  // pair. Earlier ones may precede the tag.
+  uint64_t export_revision = 0;
+};
+
 // What to look for in the log.
 struct Scope {
   WriteSchema schema;
@@ -36,8 +47,7 @@ struct Scope {
   uint64_t revision = 0;
   // The build kept the export's value of an attribute that an upsert up to this revision lacked.
   uint64_t merged_revision = 0;
-  // The served tags whose upserts need one for the version, before or after them.
-  std::vector<std::string> other_tags;
+  std::vector<OtherTag> other_tags;
 };
 
 // Finds the rows that a version lacks, among the ids whose hash is `part` modulo `part_count`.
@@ -45,7 +55,11 @@ class MissingRowFinder {
  public:
   // `scope` must outlive the finder.
   MissingRowFinder(const Scope& scope, uint64_t part, uint64_t part_count)
-      : scope_(scope), part_(part), part_count_(part_count), balances_(scope.other_tags.size()) {}
+      : scope_(scope),
+        part_(part),
+        part_count_(part_count),
+        balances_(scope.other_tags.size()),
+        has_seen_tag_(scope.other_tags.size()) {}
 
   void AddRecord(const pb::WriteRecord& record) {
     if (record.kind() == pb::WRITE_KIND_UPSERT) {
@@ -68,9 +82,22 @@ class MissingRowFinder {
       mask = write.kind == pb::WRITE_KIND_UPDATE ? mask & ~set_mask : erased_mask;
       if (mask == 0) missing_masks_.erase(id);
       if (write.kind == pb::WRITE_KIND_UPDATE) continue;
-      for (auto& balances : balances_) {
-        if (write.kind == pb::WRITE_KIND_DELETE || ++balances[id] == 0) balances.erase(id);
+      for (size_t tag = 0; tag < balances_.size(); ++tag) {
+        const bool has_pair =
+            has_seen_tag_[tag] || record.revision() > scope_.other_tags[tag].export_revision;
+        if (write.kind == pb::WRITE_KIND_DELETE || (has_pair && ++balances_[tag][id] == 0)) {
+          balances_[tag].erase(id);
+        }
       }
+    }
+  }
+
+  // For records that the export has. The upserts that await their pair stay if `keeps_unpaired`.
+  void ForgetRecords(bool keeps_unpaired) {
+    missing_masks_.clear();
+    for (auto& balances : balances_) {
+      absl::erase_if(balances,
+                     [&](const auto& entry) { return !keeps_unpaired || entry.second < 0; });
     }
   }
 
@@ -105,8 +132,9 @@ class MissingRowFinder {
   void ExpectVector(uint64_t id, const std::string& model_tag) {
     // An upsert of the version's own space then clears it.
     if (model_tag == scope_.schema.model_tag) missing_masks_[id] |= kVectorBit;
-    const auto tag = std::ranges::find(scope_.other_tags, model_tag);
+    const auto tag = std::ranges::find(scope_.other_tags, model_tag, &OtherTag::name);
     if (tag == scope_.other_tags.end()) return;
+    has_seen_tag_[tag - scope_.other_tags.begin()] = true;
     auto& balances = balances_[tag - scope_.other_tags.begin()];
     int64_t& balance = balances[id];
     balance = std::max<int64_t>(balance - 1, -1);
@@ -120,7 +148,23 @@ class MissingRowFinder {
   absl::flat_hash_map<uint64_t, uint32_t> missing_masks_;
   // By other tag and id: the version's upserts that await their pair, or -1 if it lacks one.
   std::vector<absl::flat_hash_map<uint64_t, int64_t>> balances_;
+  std::vector<bool> has_seen_tag_;
 };
+
+// An error only leaves upserts unpaired, which can refuse a version but not accept one.
+void AddEarlierRecords(ObjectStore& store, const std::string& index, uint64_t revision,
+                       MissingRowFinder& finder) {
+  const absl::StatusOr<LogRange> log = ReadLogRange(store, index);
+  if (!log.ok() || revision <= log->start_revision) return;
+  const uint64_t call_count = std::min(kEarlierCallCount, revision - log->start_revision);
+  const auto add_record = [&](const pb::WriteRecord& record) {
+    finder.AddRecord(record);
+    return absl::OkStatus();
+  };
+  const bool is_complete =
+      ReadLogRecords(store, index, revision - call_count, revision, add_record).ok();
+  finder.ForgetRecords(/*keeps_unpaired=*/is_complete);
+}
 
 // Returns the ids that are missing at the current head, and are still so after kPairingTimeout.
 // Stops with an error if `finder` becomes full.
@@ -158,6 +202,7 @@ absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::s
                                                 const Scope& scope, bool has_signed_ids) {
   for (uint64_t part = 0, part_count = 1; part < part_count;) {
     MissingRowFinder finder(scope, part, part_count);
+    if (!scope.other_tags.empty()) AddEarlierRecords(store, index, scope.revision, finder);
     const auto ids = FindMissingIds(store, index, scope.revision, finder);
     if (finder.IsFull()) {
       part = 0;
@@ -222,7 +267,11 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
   }
   scope.revision = std::max(scope.revision, index.trimmed_revision());
   for (const auto& [other_tag, tag] : index.tags()) {
-    if (served == nullptr && tag.current_version() != 0) scope.other_tags.push_back(other_tag);
+    if (served != nullptr || tag.current_version() == 0) continue;
+    ASSIGN_OR_RETURN(
+        const auto other_manifest,
+        ReadManifest(store, GetManifestRef(index.versions().at(tag.current_version()))));
+    scope.other_tags.push_back({other_tag, other_manifest.export_revision()});
   }
   return DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids());
 }

@@ -320,8 +320,11 @@ bool Reconciler::AdvancePublication(std::span<pb::IndexRecord> indexes, pb::Inde
                                     uint64_t version, const Catalog& catalog,
                                     const absl::Status& quorum_status, PlacementNodes& nodes,
                                     PublicationTimer& timer, TimePoint now) const {
-  const absl::Status format_status =
-      catalog.CheckNodesReadFormat(index.versions().at(version).format_version());
+  const pb::VersionRecord& record = index.versions().at(version);
+  absl::Status format_status = catalog.CheckNodesReadFormat(record.format_version());
+  if (record.space_id() != 0) {
+    format_status.Update(catalog.CheckNodesAreUpgraded("write to another embedding space"));
+  }
   if (!format_status.ok()) {
     RefusePublication(index, version, format_status);
     return false;

@@ -839,6 +839,17 @@ TEST_F(ReconcilerTest, KeepsTheLastServedVersionOfAnUnpublishedTag) {
   EXPECT_THAT(ListVersions(), ElementsAre(5, 6, 7, 8, 9));
 }
 
+TEST_F(ReconcilerTest, AVersionOfAnotherSpaceWaitsUntilAllNodesAreUpgraded) {
+  const auto publish_other_space = [&] {
+    const uint64_t version = RegisterVersion();
+    index_.mutable_versions()->at(version).set_space_id(version);
+    return PublishAutomatically(version);
+  };
+  EXPECT_THAT(publish_other_space(), IsError(kFailedPrecondition, "upgrade a, b, c, d first"));
+  for (auto& [node_id, node] : nodes_) node.set_release("0.6.0");
+  EXPECT_OK(publish_other_space());
+}
+
 TEST_F(ReconcilerTest, CorrectionsOfDriftDoNotDisplaceStoredBuilds) {
   RegisterVersion();
   PublishVersions(2);

@@ -65,11 +65,8 @@ class FleetLogCatalog final : public LogCatalog {
         catalog.nodes, [&](const auto& node) { return catalog.IsNodeRunning(node.first); });
   }
 
-  bool DoAllNodesSendWriteToken() override {
-    const Catalog catalog = leader_.editor().GetWatchedCopy();
-    return std::ranges::none_of(catalog.nodes, [&](const auto& node) {
-      return node.second->release().empty() && catalog.IsNodeRunning(node.first);
-    });
+  absl::Status AuthorizeAppendWithoutToken() override {
+    return CheckNodeMayLackToken(leader_.editor().GetWatchedCopy());
   }
 
   std::set<std::string> ListNodeIds() override {
@@ -106,6 +103,17 @@ class FleetLogCatalog final : public LogCatalog {
 };
 
 }  // namespace
+
+absl::Status CheckNodeMayLackToken(const Catalog& catalog) {
+  if (!catalog.CheckNodesAreUpgraded("send the token").ok()) return absl::OkStatus();
+  // A node that is shutting down still forwards writes, which the client then repeats elsewhere.
+  if (catalog.nodes.empty() || std::ranges::any_of(catalog.nodes, [](const auto& node) {
+        return node.second->release().empty();
+      })) {
+    return absl::UnavailableError("the write has no token, and its node may be shutting down");
+  }
+  return absl::PermissionDeniedError("every node sends the write token");
+}
 
 FleetWriteLogs::FleetWriteLogs(EtcdClient& etcd, ObjectStore& store,
                                const std::shared_ptr<FleetManager>& fleet)

@@ -3,11 +3,15 @@
 #include <memory>
 #include <utility>
 
+#include "catalog/catalog.h"
 #include "control/fleet/fleet_manager.h"
 #include "control/writes/write_logs.h"
 #include "writelog/log_leader.h"
 
 namespace flashvec {
+
+// See LogCatalog::AuthorizeAppendWithoutToken.
+absl::Status CheckNodeMayLackToken(const Catalog& catalog);
 
 // The write logs of the indexes in the catalog of `fleet`.
 class FleetWriteLogs final : public WriteLogs {

@@ -1,0 +1,14 @@
+# The count of missing upserts erred in both directions
+
+Found by an independent test of the new check (a model).
+
+**Symptoms.** `publish` of an unpublished tag served 200 of 200 rows with old vectors, because each had been upserted once before the other tag existed. A correct
+build of a new tag was refused for 100 rows, because its export's revision lay between the two upserts of those rows.
+
+**Cause.** Every upsert of the version's own tag since its export awaited a pair, however old it was, and none before the export did.
+
+**Fix.** An upsert awaits a pair only if the other tag may have existed: its export is older, or it already has an upsert in the log. The check also reads the 256 calls
+before the export for first halves, which is its cost. A pair that is further apart across that revision still refuses the version.
+
+**Tests.** `test_export_may_begin_between_the_two_upserts_of_a_row` and `test_upserts_from_before_a_model_existed_hide_no_row_that_an_unpublished_tag_lacks` in
+`tests/test_model_changes.py`.
