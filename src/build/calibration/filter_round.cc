@@ -59,6 +59,9 @@ struct FilterMargin {
 constexpr FilterMargin kMargins[] = {
     {{2.33, 2000}, 3}, {{1.645}, 2.33}, {{}, 1.645, 1}, {{}, 1.645, 1, true}};
 
+// The offset of a knot that reaches none of them.
+constexpr double kUnfittedOffset = 2;
+
 // The ends of the range, and the powers of 10 that are well within it.
 std::vector<uint32_t> GetFilterKs(const pb::ProbeModel& model) {
   std::vector<uint32_t> ks = {model.knots(0).k()};
@@ -214,7 +217,7 @@ bool AreCodesTooCoarse(double target, const KnotSample& sample) {
          kShortCurveSignificance;
 }
 
-absl::Status FitKnot(const pb::RecallPromise& promise, KnotSample& sample) {
+absl::Status FitKnot(const pb::RecallPromise& promise, bool has_raw_encoding, KnotSample& sample) {
   // The tail rule sets the margin of value lists.
   std::optional<double> tail_level;
   if (sample.knot.uses_value_lists() && sample.knot.k() >= kTailRuleMinK) {
@@ -236,6 +239,12 @@ absl::Status FitKnot(const pb::RecallPromise& promise, KnotSample& sample) {
       knot.set_intercept(static_cast<float>(fit.regression.intercept() + *offset));
       return absl::OkStatus();
     }
+  }
+  if (has_raw_encoding) {
+    // No further bits can follow, and a query that checks itself reads until its recall suffices.
+    knot.set_has_coarse_codes(true);
+    knot.set_intercept(static_cast<float>(fit.regression.intercept() + kUnfittedOffset));
+    return absl::OkStatus();
   }
   return absl::OutOfRangeError(
       absl::StrFormat("%s: no list count keeps the recall promise with target %g",
@@ -283,7 +292,9 @@ absl::Status FitFilterKnots(std::span<const pb::QuerySample* const> samples,
                             pb::CalibrationState& state) {
   for (auto& [key, sample] : GroupCurvesByKnot(samples)) {
     if (sample.queries.size() < kMinCurveCount) continue;
-    if (absl::Status status = FitKnot(state.report().promise(), sample); !status.ok()) {
+    if (absl::Status status =
+            FitKnot(state.report().promise(), samples[0]->has_raw_encoding(), sample);
+        !status.ok()) {
       if (!state.model().has_tier_limits()) return status;
       RaiseMinFilteredK(sample.knot.k(), *state.mutable_model());
       continue;
