@@ -50,7 +50,7 @@ codes: its rows are dense and lie at the end of the answer, so their miss rate i
 
 ## Cost
 
-Ordinary queries of those cases read 1% to 2% more lists on average, or 15% with the topic, all of it in the few queries near a region. Those take two or three batches and 60 to 470 lists.
+Ordinary queries of those cases read 1% to 2% more lists on average, or 15% with the topic, all of it in the few queries near a region. Those take two or three batches and 50 to 400 lists.
 A version with regions adds up to 1,024 distances and 256 KiB to each query. The gate runs once more if one of its queries checks itself.
 
 ## Limits

@@ -54,7 +54,8 @@ def test_queries_whose_neighbors_were_removed_reach_the_target(cluster, metric, 
         for k in (10, 30):
             assert measure_recall(index, region[30:], k) >= TARGET
         assert measure_list_count(index, queries, 10) <= MAX_READ_GROWTH * trained_list_count
-        index.delete_rows(np.flatnonzero(index.is_live)[:1])
+        # One row is no evidence against the lists.
+        index.insert_rows(generate_vectors(random, 1), {})
 
 
 def test_a_small_upserted_topic_reaches_the_target_in_every_later_version(cluster):

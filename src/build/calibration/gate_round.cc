@@ -401,9 +401,14 @@ absl::StatusOr<bool> RaiseCountsForWrittenRows(Samples samples, pb::CalibrationS
   }
   const double target = state.report().promise().target();
   const double total_factor = std::max(1.0, state.written_count_factor());
-  const std::vector<double> factors = ChooseWrittenCountFactors(target, total_factor, recalls);
+  std::vector<double> factors = ChooseWrittenCountFactors(target, total_factor, recalls);
   for (size_t i = 0; i < ks.size(); ++i) {
     const bool needs_bits = DoWrittenRowsNeedBits(target, recalls[i]);
+    if (!needs_bits && total_factor >= kMaxWrittenCountFactor &&
+        recalls[i].miss_count <= (1 - target) * recalls[i].neighbor_count) {
+      // More lists cannot add the margin.
+      factors[i] = 1;
+    }
     if (!needs_bits && (factors[i] == 1 || total_factor < kMaxWrittenCountFactor)) continue;
     return absl::OutOfRangeError(absl::StrFormat(
         "the written rows have a recall of %.3f at k=%d, and %s for the target of %g",

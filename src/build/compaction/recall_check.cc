@@ -130,7 +130,12 @@ RecallCheck FindWorstCheck(const StepAnswers& sample, std::span<const StepAnswer
     // Rows may be harder queries than those of the sample, wherever they are.
     const MeanRecall upserted = ComputeWeightedRecall(stand_ins[0].outcomes);
     const MeanRecall retained = ComputeWeightedRecall(stand_ins[1].outcomes);
-    checks.push_back({"queries near the upserted rows", upserted.mean + 2 * upserted.standard_error,
+    // A few upserted rows do not show their own variance.
+    const double standard_error = std::max(
+        upserted.standard_error,
+        retained.standard_error * std::sqrt(static_cast<double>(stand_ins[1].outcomes.size()) /
+                                            static_cast<double>(stand_ins[0].outcomes.size())));
+    checks.push_back({"queries near the upserted rows", upserted.mean + 2 * standard_error,
                       std::min(target, retained.mean - retained.standard_error)});
   }
   return std::ranges::min(checks, {}, &RecallCheck::GetSurplus);

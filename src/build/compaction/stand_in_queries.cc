@@ -79,9 +79,11 @@ absl::Status RunBoundStandInsTask(TaskContext& context) {
   const auto add_queries = [&](MatrixView rows, std::span<const uint64_t> ids, float weight) {
     for (size_t query = 0; query < kStandInsPerKind; ++query) {
       const size_t row = query * ids.size() / kStandInsPerKind;
+      // The repeats of a row would add no evidence, but narrow the standard error.
+      const bool is_repeated = query > 0 && row == (query - 1) * ids.size() / kStandInsPerKind;
       queries.AppendRow(rows.row(row));
       block.add_own_ids(ids[row]);
-      block.add_weights(weight);
+      block.add_weights(is_repeated ? 0 : weight);
     }
   };
   add_queries(upserted.vectors, upserted.ids, 1);

@@ -584,7 +584,8 @@ void QueryPlan::SwitchToPreciseLists(ListDemand& demand) {
   size_t list_count = CountPreciseLists();
   if (list_count == 0 || query_.filter != nullptr || planner_.IsUnsampled() ||
       state_.is_near_changed_region) {
-    GrowLists(kMaxListGrowth, demand);
+    const bool has_grown = state_.is_near_changed_region && state_.scan_step_count > 1;
+    GrowLists(kMaxListGrowth / (has_grown ? kChangedRegionListGrowth : 1), demand);
     const size_t row_count = kPreciseRowsPerResult * (query_.k + state_.planned_removed_count);
     list_count = std::max({list_count, demand.min_list_count,
                            row_count / routing_.precise_codec->list_capacity(),
