@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from harness import compute_recall, generate_dataset, search_exactly
+from harness.data_families import ScoredIndex, misses_target
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 from test_displaced_results import generate_clustered_vectors
 from test_drift import NO_AUDITS, build_and_delete_input, generate_mix
@@ -147,3 +148,16 @@ def test_means_of_several_queries_reach_the_target(cluster, tmp_path):
         assert recall >= TARGET, f"pool_size={pool_size}"
         list_counts[pool_size] = np.mean([result.cost.lists_scanned for result in results])
     assert list_counts[1] < list_counts[8] / 1.5
+
+
+@pytest.mark.xfail(reason="lists of the other kind count as evidence of convergence", strict=True)
+def test_kind_that_the_log_lacks_reaches_the_target_beside_shorter_rows(cluster):
+    random = np.random.default_rng(1)
+    deviations = np.array([[1] * 24 + [0.03] * 24, [0.03] * 24 + [0.55] * 24])
+    base, log, queries = (
+        np.float32(random.normal(0, deviations[kinds]))
+        for kinds in (random.integers(2, size=30_000), [1] * 1500, [0] * 200)
+    )
+    options = {"k_range": "10:100", "max_excluded_ids": 0, "encoding": "raw"}
+    index = ScoredIndex(cluster, "items", "l2", base, {}, log, **options)
+    assert not misses_target(*index.count_hits(queries, 10))

@@ -1,0 +1,93 @@
+"""The recall on seeded families of data: as built, after writes and after a compaction.
+
+FLASHVEC_DATA_FAMILIES=FIRST:END runs those seeds instead, and `-s` prints every measurement.
+"""
+
+import os
+
+import numpy as np
+import pytest
+
+from harness.data_families import DataFamily, ScoredIndex, estimate_recall, misses_target
+
+SEEDS = range(*map(int, os.environ.get("FLASHVEC_DATA_FAMILIES", "0:2").split(":")))
+ROW_COUNT = 12_000
+KS = (10, 37, 100)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    settings = {"controller.auto_compaction": False, "node.queries_per_recall_audit": 0}
+    return start_module_cluster(nodes=1, workers=3, settings=settings)
+
+
+def list_shortfalls(index, family, stage, region_queries=None):
+    """Returns a description of each kind of request that misses the target."""
+    queries, components = family.generate_queries(600)
+    other_queries = queries[components != 0][:200]
+    short_norm = float(np.quantile(index.attributes["norm"], 0.3))
+    requests = {
+        "all queries": (queries[:300], {}),
+        "queries of one component": (queries[components == 0][:200], {}),
+        "queries unlike the log": (-queries[:100, ::-1], {}),
+        "a filter for another component": (
+            other_queries,
+            {"filter": {"component": 0}, "is_eligible": index.attributes["component"] == 0},
+        ),
+        "a filter for short rows": (
+            queries[:200],
+            {
+                "filter": {"norm": {"$lt": short_norm}},
+                "is_eligible": index.attributes["norm"] < short_norm,
+            },
+        ),
+        "an independent filter": (
+            queries[:200],
+            {"filter": {"price": {"$lt": 20}}, "is_eligible": index.attributes["price"] < 20},
+        ),
+    }
+    # New lists promise nothing for so small a region.
+    if region_queries is not None:
+        requests["queries whose neighbors were removed"] = (region_queries, {})
+    if index.is_written.any():
+        requests["the written rows"] = (queries, {"only_written": True})
+    shortfalls = []
+    for name, (request_queries, options) in requests.items():
+        for k in KS:
+            counts = index.count_hits(request_queries, k, **options)
+            recall, standard_error = estimate_recall(*counts)
+            description = f"{stage}, {name}, k={k}: {recall:.3f} ± {standard_error:.3f}"
+            print(f"{description}; {index.mean_list_count:.1f} lists")
+            if misses_target(*counts):
+                shortfalls.append(description)
+    return shortfalls
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_kind_of_request_reaches_the_target(cluster, seed):
+    family, name = DataFamily(seed), f"family-{seed}"
+    log = family.generate_queries(3000)[0]
+    region_queries = family.generate_topic(log[0], 215, spread=0.2)
+    log[:15], region_queries = np.split(region_queries, [15])
+    rows = family.generate_rows(ROW_COUNT)
+    index = ScoredIndex(cluster, name, family.metric, *rows, log, k_range=f"{KS[0]}:{KS[-1]}")
+    shortfalls = list_shortfalls(index, family, "built")
+
+    deleted_ids, moved_ids = np.array_split(index.find_neighbors(region_queries[:30], 30), 2)
+    index.delete_rows(deleted_ids)
+    index.move_rows(moved_ids, family.generate_rows(len(moved_ids))[0])
+    index.insert_rows(*family.generate_rows(100))
+    # A new topic often causes new training.
+    if seed % 2 == 1:
+        centers, attributes = family.generate_rows(40)
+        index.insert_rows(family.generate_topic(centers[0], 40, spread=0.1), attributes)
+    shortfalls += list_shortfalls(index, family, "written", region_queries)
+
+    build = cluster.run_json("rebuild", name)
+    print(build["warnings"])
+    has_trained = any(stage["name"] == "train" for stage in build["stages"])
+    shortfalls += list_shortfalls(
+        index, family, "compacted", None if has_trained else region_queries
+    )
+    cluster.run("drop", name)
+    assert not shortfalls
