@@ -8,7 +8,7 @@ k = 100, without an error.
 **Cause.** The codes give no bits to the dimensions in which a list's rows hardly vary, and these queries lie in exactly those. Three faults hid that:
 
 - The filter round bounds a mean over all sampled filters and queries. Here 67 of 200 curves ended below the target at k = 100, and the mean passed.
-- A filter that calibration did not cover checked only its lists.
+- A filter on a frequent value never checked its codes, unless its scans showed a displacement.
 - The estimate of a distance's error was 0.0007, where the true error was 0.0092. It divided the error of the dimensions without bits among a
   row's copies, which all lack the same ones, and it ignored the weights with which the encoder assigns the bits.
 
@@ -18,7 +18,8 @@ the codes of such filters left the recall at 0.766, and so did checking those of
 **Fix.**
 
 - A filter knot records whether significantly more of its curves end below the target than codes with half of the allowed misses would explain. Queries
-  with that attribute then check lists and codes, as every other uncovered filter now does.
+  with that attribute then check lists and codes, as do all whose filter avoids their nearest lists. Checking the codes of every unusual filter was
+  tried: on a version without precise lists it refused a correct answer, because the estimate overstates the misses of a small k.
 - The error of a quad without bits is the largest that the encoder's rule allows, and a mean of copies keeps it.
 
 | 40,000 rows on three nodes; recall and lists | k = 10, before | After | k = 100, before | After |

@@ -50,9 +50,10 @@ Checks FindChecksOfPlan(const RoutingData& routing, const ListPlanner& planner,
   if (planner.IsUnsampled() || !is_calibrated) return Checks::kListsAndCodes;
   if (query.filter == nullptr) return planner.doubles_lists() ? Checks::kLists : Checks::kNone;
   const FilteredRanking& ranking = planner.filtered_ranking();
-  return ranking.IsBudgetReliable() && !HasCoarseCodes(model, *query.filter, query.k)
-             ? Checks::kNone
-             : Checks::kListsAndCodes;
+  if (ranking.MayLeaveOnlyDistantRows() || HasCoarseCodes(model, *query.filter, query.k)) {
+    return Checks::kListsAndCodes;
+  }
+  return ranking.IsBudgetReliable() ? Checks::kNone : Checks::kLists;
 }
 
 bool MayHideDisplacement(const ListPlanner& planner, const QuerySpec& query) {

@@ -137,6 +137,12 @@ bool FilteredRanking::IsCalibrated() const {
                              query_.probe_k, features_);
 }
 
+bool FilteredRanking::MayLeaveOnlyDistantRows() const {
+  // The sampled entries cannot tell a small local share of a fragmented filter from 0.
+  return AvoidsNearestLists() ||
+         (query_.filter->IsFragmented() && local_share_ < kMaxShareForValueLists);
+}
+
 double FilteredRanking::GetToleratedMissRatio(size_t k) const {
   // The recall of value lists has a long tail, of which calibration sees only a few queries.
   if (k < kTailRuleMinK || !uses_value_lists_) return kToleratedMissRatio;

@@ -58,6 +58,8 @@ class FilteredRanking {
   bool IsBudgetReliable() const { return !is_outlier_ && IsCalibrated() && !AvoidsNearestLists(); }
   // If so, the multiple of the allowed miss rate at which an estimate overrules it.
   double GetToleratedMissRatio(size_t k) const;
+  // Whether the results may be far from the query. The codes are not sized for such results.
+  bool MayLeaveOnlyDistantRows() const;
   // See MissEstimateInputs::unread_list_ratio.
   double GetUnreadListRatio() const;
 
