@@ -119,7 +119,6 @@ def test_standby_that_cannot_be_compacted_does_not_stop_the_writes(start_cluster
     assert "unloading version 1 of index items" in cluster.read_log("controller0")
 
 
-@pytest.mark.xfail(strict=True, reason="no list count reaches the recall target on such rows")
 def test_rows_that_float32_cannot_rank_can_be_compacted(cluster, tmp_path):
     random = np.random.default_rng(1)
     vectors = random.standard_normal((2500, 16), np.float32)

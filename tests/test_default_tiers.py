@@ -125,21 +125,26 @@ def test_promise_holds_on_later_pages(cluster, k, page_count):
     assert_promise_holds(recalls, k)
 
 
-def test_small_k_among_close_variants_reads_precise_lists_in_every_later_version(cluster):
-    noise = np.random.default_rng(3).normal(0, 0.002, (8000, DIMENSION))
-    # The upserts are variants of built items. Whole new groups would need new lists.
-    base = np.float32(np.tile(BASE[:800], (10, 1)) + noise)
-    results = get_results_by_k(build_index(cluster, "variants", base[:7700], k_range="1:1000"))
+@pytest.mark.parametrize("upserts", ["variants", "groups"])
+def test_small_k_among_close_variants_reads_precise_lists_in_every_later_version(cluster, upserts):
+    index, noise = upserts, np.random.default_rng(3).normal(0, 0.002, (8000, DIMENSION))
+    # The last 300 rows are variants of built items, or whole new groups, which may need new lists.
+    items = (
+        np.repeat(BASE[:800], 10, axis=0) if upserts == "groups" else np.tile(BASE[:800], (10, 1))
+    )
+    base = np.float32(items + noise)
+    results = get_results_by_k(build_index(cluster, index, base[:7700], k_range="1:1000"))
     assert results[1]["uses_precise_lists"]
     assert not results[1000]["uses_precise_lists"]
-    assert_promise_holds(measure_recalls(cluster, "variants", base[:7700], 1, 0), 1)
-    cluster.connect().upsert("variants", np.arange(7700, 8000), base[7700:])
-    stages = cluster.run_json("rebuild", "variants")["stages"]
-    assert "train" not in [stage["name"] for stage in stages]
+    assert_promise_holds(measure_recalls(cluster, index, base[:7700], 1, 0), 1)
+    cluster.connect().upsert(index, np.arange(7700, 8000), base[7700:])
+    build = cluster.run_json("rebuild", index)
+    assert upserts == "groups" or "train" not in [stage["name"] for stage in build["stages"]]
+    assert get_results_by_k(build["summary"])[1]["uses_precise_lists"]
     for command in ("verify", "recalibrate", "reshard"):
-        cluster.run(command, "variants")
+        cluster.run(command, index)
         for excluded_count in (0, 100):
-            assert_promise_holds(measure_recalls(cluster, "variants", base, 1, excluded_count), 1)
+            assert_promise_holds(measure_recalls(cluster, index, base, 1, excluded_count), 1)
 
 
 def test_filter_that_removes_the_nearest_brands_is_never_refused(cluster):
