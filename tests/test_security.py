@@ -490,6 +490,7 @@ def test_text_of_an_input_forges_no_line_of_a_log_or_a_terminal(secured, tmp_pat
     path.write_text('{"id": 1, "note\\nFORGED\\u001b[2K": 1}\n')
     process = cluster.run("build", "forged", "--input", path, "--metric", "l2", check=False)
     texts = [process.stdout + process.stderr, cluster.run("builds").stdout]
+    texts += [cluster.run("update", "items", "--input", path, check=False).stderr]
     texts += [cluster.read_log(log.parent.name) for log in cluster.directory.glob("*/log")]
     assert "FORGED" in texts[0]
     for text in texts:

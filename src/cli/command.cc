@@ -7,6 +7,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "index/kernels/simd_target.h"
@@ -110,7 +111,9 @@ int CommandLine::Run(int argc, const char* const* argv) {
     status = absl::Status(absl::ErrnoToStatusCode(error.code().value()), error.what());
   }
   if (status.ok()) return EXIT_SUCCESS;
-  std::cerr << "flashvec: " << EscapeUnprintableBytes(status.ToString(), kLayoutCharacters) << '\n';
+  // The indentation keeps a quoted name or log from starting a line of its own.
+  const std::string message = EscapeUnprintableBytes(status.ToString(), kLayoutCharacters);
+  std::cerr << "flashvec: " << absl::StrReplaceAll(message, {{"\n", "\n  "}}) << '\n';
   return EXIT_FAILURE;
 }
 

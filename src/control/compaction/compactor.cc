@@ -149,7 +149,10 @@ void Compactor::RecordResult(const std::string& index, Attempts& attempts) {
   request.set_version(std::exchange(attempts.build_version, 0));
   const absl::StatusOr<v1::BuildInfo> build = builds_.GetBuild(request);
   if (!build.ok()) return attempts.RecordFailure(SanitizeMessage(build.status().message()), {});
-  attempts.has_failed = build->state() == v1::BUILD_STATE_FAILED;
+  // A publication that lacks space stays refused, unlike one that another has superseded.
+  attempts.has_failed =
+      build->state() == v1::BUILD_STATE_FAILED ||
+      static_cast<absl::StatusCode>(build->error_code()) == absl::StatusCode::kResourceExhausted;
   if (build->error_code() != 0) {
     attempts.RecordFailure(build->error(), FromSeconds(build->elapsed_seconds()));
   }

@@ -131,13 +131,18 @@ void StageSchedule::ConfirmMissingInputs(
   }
 }
 
-void StageSchedule::DetectCrashingTasks(absl::FunctionRef<bool(uint64_t)> is_worker_down) {
+void StageSchedule::DetectCrashingTasks(absl::FunctionRef<bool(uint64_t)> is_worker_down,
+                                        uint64_t down_worker_count) {
+  min_down_worker_count_ = std::min(min_down_worker_count_, down_worker_count);
+  const uint64_t death_count = down_worker_count - min_down_worker_count_;
   const auto [task_count, attempt_count] = finished_counts_;
   const uint64_t wasted_percent =
       attempt_count <= task_count ? 0 : 100 * (attempt_count - task_count) / attempt_count;
   for (const auto& [task_index, session_ids] : expired_sessions_) {
     const uint64_t crash_count = std::ranges::count_if(session_ids, is_worker_down);
-    if (crash_count < kMinCrashCount + wasted_percent) continue;
+    // A wave of preemptions also ends workers that have not run the task.
+    const uint64_t other_death_count = death_count - std::min(death_count, crash_count);
+    if (crash_count < kMinCrashCount + wasted_percent + other_death_count) continue;
     failure_.Update(absl::AbortedError(absl::StrFormat(
         "%d workers died while they ran task %d of stage %s; check whether they crash or run out "
         "of memory",

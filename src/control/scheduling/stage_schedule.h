@@ -95,7 +95,9 @@ class StageSchedule {
   void ConfirmMissingInputs(absl::FunctionRef<bool(const FailedTask&)> has_untried_worker);
 
   // Fails the schedule if more workers have died during one task than preemption explains.
-  void DetectCrashingTasks(absl::FunctionRef<bool(uint64_t session_id)> is_worker_down);
+  // `down_worker_count` is that of WorkerRegistry.
+  void DetectCrashingTasks(absl::FunctionRef<bool(uint64_t session_id)> is_worker_down,
+                           uint64_t down_worker_count);
 
   // In these two, the attempt must be in `attempts()`.
   void RenewLease(uint64_t attempt_id, double cpu_seconds, TimePoint now);
@@ -155,6 +157,8 @@ class StageSchedule {
   // Likewise: the workers whose lease for the task has expired.
   std::map<size_t, std::set<uint64_t>> expired_sessions_;
   FinishedTaskCounts finished_counts_;
+  // The lowest since the stage began.
+  uint64_t min_down_worker_count_ = UINT64_MAX;
   std::vector<size_t> straggler_tasks_;
   std::vector<Duration> winning_durations_;
   double winning_seconds_ = 0;

@@ -19,11 +19,12 @@ class StageScheduleTest : public testing::Test {
   }
 
   // Returns the number of attempts whose leases expire before the schedule fails.
-  int ExpireAttemptsUntilFailure(bool do_workers_die) {
+  int ExpireAttemptsUntilFailure(bool do_workers_die, int deaths_per_attempt = 1) {
     int count = 0;
     for (; StartAttempt(); ++count) {
       AdvanceTime(seconds(11));
-      schedule_->DetectCrashingTasks([=](uint64_t) { return do_workers_die; });
+      schedule_->DetectCrashingTasks([=](uint64_t) { return do_workers_die; },
+                                     do_workers_die ? deaths_per_attempt * (count + 1) : 0);
     }
     return count;
   }
@@ -173,6 +174,12 @@ TEST_F(StageScheduleTest, TaskMayLoseMoreWorkersIfTheyReturnOrAreOftenPreempted)
   EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true), 7);
   CreateSchedule(1, {.task_count = 50, .attempt_count = 100});
   EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true), 25);
+}
+
+TEST_F(StageScheduleTest, AWaveOfPreemptionsAfterACalmPeriodIsNoCrash) {
+  CreateSchedule(1, {.task_count = 100, .attempt_count = 100});
+  schedule_->DetectCrashingTasks([](uint64_t) { return false; }, /*down_worker_count=*/0);
+  EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true, /*deaths_per_attempt=*/2), 25);
 }
 
 TEST_F(StageScheduleTest, WorkerShutdownReassignsAtOnce) {

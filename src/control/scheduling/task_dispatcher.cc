@@ -152,10 +152,12 @@ void TaskDispatcher::Stop() {
 void TaskDispatcher::HandleTick() {
   const std::lock_guard lock(mutex_);
   UpdateTime();
+  const uint64_t down_worker_count = workers_.CountDownWorkers(now_);
   for (StageSchedule* schedule : schedules_) {
     schedule->AdvanceTime(now_);
     schedule->DetectCrashingTasks(
-        [this](uint64_t session_id) { return workers_.IsDown(session_id, now_); });
+        [this](uint64_t session_id) { return workers_.IsDown(session_id, now_); },
+        down_worker_count);
   }
   AssignTasks();
   for (const auto* polls : {&polls_, &auxiliary_polls_}) {

@@ -130,9 +130,15 @@ uint64_t WorkerRegistry::CountLiveThreads(TimePoint now) const {
   return thread_count;
 }
 
+uint64_t WorkerRegistry::CountDownWorkers(TimePoint now) const {
+  return removed_count_ + std::ranges::count_if(entries_, [&](const auto& session_and_entry) {
+           return now >= session_and_entry.second.down_time;
+         });
+}
+
 void WorkerRegistry::RemoveDownWorkers(TimePoint now) {
   // Adding the lease keeps an entry for longer than any attempt that refers to it.
-  absl::erase_if(entries_, [&](const auto& session_and_entry) {
+  removed_count_ += absl::erase_if(entries_, [&](const auto& session_and_entry) {
     return now > session_and_entry.second.down_time + options_.task_lease + kDownWorkerRetention;
   });
 }

@@ -70,6 +70,9 @@ class WorkerRegistry {
 
   uint64_t CountLiveThreads(TimePoint now) const;
 
+  // Includes the forgotten ones.
+  uint64_t CountDownWorkers(TimePoint now) const;
+
   // Forgets workers that have been down for minutes.
   void RemoveDownWorkers(TimePoint now);
 
@@ -80,6 +83,7 @@ class WorkerRegistry {
  private:
   const BuildControlOptions options_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
+  uint64_t removed_count_ = 0;
 };
 
 }  // namespace flashvec
