@@ -132,6 +132,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Checking the guarantees from outside](fault-testing.md)
 - [Checking acknowledged commands](acknowledgement-testing.md)
 - [Sanitizers and fuzzers with prebuilt libraries](sanitizers.md)
+- [A model test of the whole lifecycle](lifecycle-model.md)
 - [Checking the upgrade to 0.5.0](release-0.5.0.md)
 - [Resource growth under repeated builds](soak.md)
 - [Layers inside the modules](source-layout.md)
