@@ -49,8 +49,12 @@ absl::StatusOr<size_t> SelectIdColumn(std::span<const ColumnDescription> columns
   }
   std::string id_column = options.id_column;
   IndexColumns index_columns;
-  if (id_column.empty() && (names.size() != 1 || !IsDefaultIdColumn(names[0]))) {
-    ASSIGN_OR_RETURN(index_columns, options.read_index_columns());
+  const bool has_lone_id_column = names.size() == 1 && IsDefaultIdColumn(names[0]);
+  if (id_column.empty() && !(has_lone_id_column && options.trusts_lone_id_column)) {
+    absl::StatusOr<IndexColumns> result = options.read_index_columns();
+    // Ids can be denied before the index has a version.
+    if (has_lone_id_column && absl::IsNotFound(result.status())) result = IndexColumns();
+    ASSIGN_OR_RETURN(index_columns, std::move(result));
     ASSIGN_OR_RETURN(id_column, InheritIdColumn(index_columns, names));
   }
   ASSIGN_OR_RETURN(const std::optional<size_t> index, FindIdColumn(columns, id_column));

@@ -69,21 +69,28 @@ TEST_F(IdListTest, MatchesTheColumnsOfATableWithThoseOfTheIndex) {
   const auto read_ids = [&](std::string_view text) {
     return ReadIdList(WriteFile("ids.csv", text), CreateOptions(index));
   };
-  for (const char* text :
-       {"id,sku\n1,7", ",sku\n0,7", "id\n7", ",id\n0,7", "item\n7", "item,\n7,"}) {
+  for (const char* text : {"id,sku\n1,7", ",sku\n0,7", "item\n7", "item,\n7,"}) {
     EXPECT_THAT(read_ids(text).value(), ElementsAre(7)) << text;
   }
   EXPECT_THAT(read_ids("seller\n7"), IsInvalid("is an attribute"));
-  EXPECT_THAT(read_ids("id,seller\n1,7"), IsInvalid("pass --id-column id"));
+  for (const char* text : {"id,seller\n1,7", "id\n7", ",id\n0,7"}) {
+    EXPECT_THAT(read_ids(text), IsInvalid("pass --id-column id")) << text;
+  }
   index.may_have_unused_id_column = false;
+  EXPECT_THAT(read_ids("id\n7").value(), ElementsAre(7));
+  EXPECT_THAT(read_ids(",id\n0,7").value(), ElementsAre(7));
   EXPECT_THAT(read_ids("id,seller\n1,7").value(), ElementsAre(1));
 }
 
 TEST_F(IdListTest, NeedsTheColumnsOfTheIndexOnlyForAnAmbiguousTable) {
   IdListOptions options{.read_index_columns = [] { return absl::UnavailableError("no leader"); }};
-  for (const char* text : {"7", "id\n7"}) {
-    EXPECT_OK(ReadIdList(WriteFile("ids.csv", text), options));
-  }
+  EXPECT_OK(ReadIdList(WriteFile("ids.csv", "7"), options));
+  const InputFile column = WriteFile("column.csv", "id\n7");
+  EXPECT_TRUE(absl::IsUnavailable(ReadIdList(column, options).status()));
+  options.trusts_lone_id_column = true;
+  EXPECT_OK(ReadIdList(column, options));
+  EXPECT_OK(
+      ReadIdList(column, {.read_index_columns = [] { return absl::NotFoundError("no version"); }}));
   const InputFile table = WriteFile("ids.csv", "id,sku\n1,7");
   EXPECT_TRUE(absl::IsUnavailable(ReadIdList(table, options).status()));
   options.id_column = "sku";

@@ -20,7 +20,7 @@ namespace {
 
 struct GetArguments {
   VersionSelector selector;
-  IdArguments ids;
+  IdArguments ids{.trusts_lone_id_column = true};
   std::filesystem::path output;
   uint64_t min_revision = 0;
   double timeout_ms = 30'000;

@@ -43,11 +43,12 @@ absl::StatusOr<std::vector<uint64_t>> ReadIdArguments(const IdArguments& argumen
     if (schema.ok()) return GetIndexColumns(schema->manifest());
     return AddContext(schema.status(), "set --id-column, since that of the index cannot be read");
   };
-  ASSIGN_OR_RETURN(
-      const std::vector<uint64_t> file_ids,
-      ReadIdList(MakeLocalFile(arguments.path), {.id_column = arguments.id_column,
-                                                 .has_no_header = arguments.has_no_header,
-                                                 .read_index_columns = read_index_columns}));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> file_ids,
+                   ReadIdList(MakeLocalFile(arguments.path),
+                              {.id_column = arguments.id_column,
+                               .has_no_header = arguments.has_no_header,
+                               .trusts_lone_id_column = arguments.trusts_lone_id_column,
+                               .read_index_columns = read_index_columns}));
   ids.insert(ids.end(), file_ids.begin(), file_ids.end());
   return ids;
 }
