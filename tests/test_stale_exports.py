@@ -65,12 +65,15 @@ def test_revision_that_was_read_after_the_export_is_refused(cluster, method):
 
 def test_refused_version_is_published_only_with_the_option(cluster):
     source = Source(cluster, "undone")
-    options = source.export_rows() | {"as_of_revision": source.delete_row(0)}
+    options = source.export_rows()
+    source.delete_row(2)
+    options["as_of_revision"] = source.delete_row(0)
     assert "--allow-stale-export" in cluster.run_failing("build", "undone", **options)
     assert "--allow-stale-export" in cluster.run_failing("publish", "undone", 2)
     assert not source.client.get("undone", [0]).found[0]
     cluster.connect_admin().publish("undone", 2, allow_stale_export=True)
     assert source.client.get("undone", [0]).found[0]
+    source.delete_row(3)
     options["as_of_revision"] = source.delete_row(1)
     cluster.run("build", "undone", allow_stale_export=True, **options)
 
@@ -91,3 +94,59 @@ def test_export_may_be_newer_than_the_writes(cluster):
     cluster.run("build", "newer", **source.export_rows())
     del source.rows[20]
     cluster.run("build", "newer", **source.export_rows())
+
+
+def test_source_may_undo_the_last_write(cluster):
+    source = Source(cluster, "last")
+    for row in range(5):
+        source.insert_row(row)
+    del source.rows[ROW_COUNT + 4]
+    cluster.run("build", "last", **source.export_rows())
+
+
+def test_source_may_undo_writes_at_its_earlier_rate(cluster):
+    source = Source(cluster, "rate")
+    for row in range(20):
+        source.insert_row(row)
+    for row in (3, 7, 11, 18, 19):
+        del source.rows[ROW_COUNT + row]
+    cluster.run("build", "rate", **source.export_rows())
+
+
+@pytest.mark.parametrize("name", ["float32", "omitted"])
+def test_upsert_may_differ_from_an_unchanged_attribute_of_the_export(cluster, name):
+    source = Source(cluster, name)
+    source.rows = {row: (VECTORS[row], float(np.float32(0.99))) for row in range(ROW_COUNT)}
+    index = f"{name}_price"
+    cluster.run("build", index, **source.export_rows())
+    source.index = index
+    attributes = {"price": [0.99] * 5} if name == "float32" else None
+    # The first upsert changes the vectors, and the second does not.
+    for vectors in (VECTORS[-5:], VECTORS[-5:]):
+        source.client.upsert(index, range(5), vectors, attributes)
+        source.rows |= {row: (vectors[row], source.rows[row][1]) for row in range(5)}
+        cluster.run("build", index, **source.export_rows())
+
+
+def test_unchanged_upserts_do_not_hide_lost_deletes(cluster):
+    source = Source(cluster, "unchanged")
+    options = source.export_rows()
+    for row in range(5):
+        source.delete_row(row)
+        revision = source.client.upsert("unchanged", [9 + row], [VECTORS[9 + row]], {"price": [10]})
+    error = cluster.run_failing("build", "unchanged", **options | {"as_of_revision": revision})
+    assert "lacks 5 of 5 sampled writes" in error
+
+
+def test_rows_that_another_tag_recreated_exist_only_from_that_revision(cluster, tmp_path):
+    path = tmp_path / "items.parquet"
+    pq.write_table(pa.table({"id": range(ROW_COUNT), "v": list(VECTORS[:ROW_COUNT])}), path)
+    options = {"input": path, "metric": "l2", "k_range": "1:1"}
+    cluster.run("build", "tags", model_tag="b", **options)
+    client = cluster.connect()
+    revision = client.delete("tags", range(5))
+    error = cluster.run_failing("build", "tags", model_tag="a", as_of_revision=revision, **options)
+    assert "lacks 5 of 5 sampled writes" in error
+    cluster.run("build", "tags", model_tag="a", as_of_revision=0, **options)
+    revision = client.upsert("tags", range(5), VECTORS[:5], model_tag="b")
+    cluster.run("build", "tags", model_tag="a", as_of_revision=revision, **options)

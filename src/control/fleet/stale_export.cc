@@ -1,6 +1,7 @@
 #include "control/fleet/stale_export.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -36,33 +37,44 @@ constexpr size_t kMaxSampledIdsPerCall = 32;
 constexpr size_t kLookupThreadCount = 16;
 // Four times the squared relative error of float16, which the id index may store.
 constexpr double kMaxSquaredRoundingError = 0x1p-20;
+// A refusal needs this many more missing writes than present ones, since a source may undo any one.
+constexpr int kMinMissingExcess = 2;
+constexpr double kMaxFalseRefusalProbability = 1e-3;
 
 // The values that a write sets, or that a version stores.
 struct RowValues {
-  bool is_live = false;
+  // A stored row is an upsert, and an absent one a delete.
+  pb::WriteKind kind = pb::WRITE_KIND_DELETE;
   std::vector<float> vector;
   absl::flat_hash_map<std::string, std::string> keys_by_attribute;
 };
 
 struct SampledWrite {
   uint64_t id = 0;
-  // These three describe the last write of the id.
+  // These two describe the last write of the id.
   uint64_t revision = 0;
-  pb::WriteKind kind = pb::WRITE_KIND_NONE;
-  RowValues values;
-  std::vector<RowValues> earlier_values;
+  RowValues values{.kind = pb::WRITE_KIND_UPDATE};
+  // Newest first.
+  std::deque<RowValues> earlier_values;
 };
 
-RowValues CreateRowValues(const pb::VersionManifest& manifest, std::vector<float> vector,
-                          std::string_view tuple, uint32_t column_mask) {
-  RowValues values{.is_live = true, .vector = std::move(vector)};
+// What a row of an export shows about a write. The largest value of the row's fields applies.
+enum class Evidence : uint8_t { kNone, kMissing, kPresent };
+
+RowValues CreateRowValues(const pb::VersionManifest& manifest, pb::WriteKind kind,
+                          std::vector<float> vector, std::string_view tuple, uint32_t column_mask) {
+  RowValues values{.kind = kind, .vector = std::move(vector)};
   for (int column = 0; column < manifest.codec().attributes_size() && !tuple.empty(); ++column) {
     const std::string_view key = ConsumeKey(tuple);
     if ((column_mask >> column & 1) == 0) continue;
     // The stored rows of a float attribute may have integers.
     const pb::AttributeColumn& attribute = manifest.codec().attributes(column);
-    values.keys_by_attribute[attribute.name()] =
-        ConvertKey(key, GetColumnType(attribute)).value_or("");
+    std::string& value = values.keys_by_attribute[attribute.name()];
+    value = ConvertKey(key, GetColumnType(attribute)).value_or("");
+    // An export may have the float32 of a written float64.
+    if (GetKeyType(value) == KeyType::kFloat) {
+      value = MakeFloatKey(static_cast<float>(DecodeFloatKey(value)));
+    }
   }
   return values;
 }
@@ -81,7 +93,8 @@ absl::StatusOr<RowValues> ReadStoredRow(ObjectStore& store, const pb::VersionMan
   const std::string record = lookup.TakeRecord();
   if (record.empty()) return RowValues();
   ASSIGN_OR_RETURN(DecodedRow row, DecodeRowRecord(record, manifest.dimension()));
-  return CreateRowValues(manifest, std::move(row.vector), row.tuple, UINT32_MAX);
+  return CreateRowValues(manifest, pb::WRITE_KIND_UPSERT, std::move(row.vector), row.tuple,
+                         UINT32_MAX);
 }
 
 // Returns the row of each of `writes`.
@@ -139,17 +152,28 @@ absl::StatusOr<std::vector<SampledWrite>> SampleWrites(ObjectStore& store,
       for (const uint64_t id : record.ids()) writes_by_id.erase(id);
       return absl::OkStatus();
     }
+    const auto add_values = [&](SampledWrite& write, RowValues values) {
+      RowValues earlier = std::exchange(write.values, std::move(values));
+      if (write.revision != 0) write.earlier_values.push_front(std::move(earlier));
+      write.revision = record.revision();
+    };
+    const ProjectedWrite projected = ProjectRecord(record, schema);
+    // An upsert for another model recreates a deleted row, even if it sets no attribute.
+    if (record.kind() == pb::WRITE_KIND_UPSERT && projected.kind != pb::WRITE_KIND_UPSERT) {
+      for (const uint64_t id : record.ids()) {
+        const auto entry = writes_by_id.find(id);
+        if (entry != writes_by_id.end() && entry->second.values.kind == pb::WRITE_KIND_DELETE) {
+          add_values(entry->second, {.kind = pb::WRITE_KIND_UPDATE});
+        }
+      }
+    }
     const auto add_change = [&](uint64_t id, RowChange& change) {
       const auto entry = writes_by_id.find(id);
       if (entry == writes_by_id.end()) return;
-      SampledWrite& write = entry->second;
-      write.earlier_values.push_back(std::exchange(
-          write.values,
-          CreateRowValues(manifest, std::move(change.vector), change.tuple, change.column_mask)));
-      write.revision = record.revision();
-      write.kind = change.kind;
+      add_values(entry->second, CreateRowValues(manifest, change.kind, std::move(change.vector),
+                                                change.tuple, change.column_mask));
     };
-    ForEachRowChange(ProjectRecord(record, schema), schema.attributes.size(), add_change);
+    ForEachRowChange(projected, schema.attributes.size(), add_change);
     return absl::OkStatus();
   };
   RETURN_IF_ERROR(ReadLogRecords(store, manifest.index(), start_revision, manifest.base_revision(),
@@ -176,46 +200,97 @@ bool AreVectorsEqual(std::span<const float> left, std::span<const float> right) 
   return squared_distance <= kMaxSquaredRoundingError * squared_norm;
 }
 
-// Whether `row` is as it was before `write`. Returns nothing if the write had no effect. Any value
-// that the id never had is newer than the write.
-std::optional<bool> PrecedesWrite(const RowValues& row, const SampledWrite& write) {
-  const auto had_value = [&](const auto& matches) {
-    return std::ranges::any_of(write.earlier_values, matches);
-  };
-  if (write.kind == pb::WRITE_KIND_DELETE) return row.is_live;
-  if (!row.is_live) return write.kind == pb::WRITE_KIND_UPSERT ? std::optional(true) : std::nullopt;
-  const auto has_vector = [&](const RowValues& values) {
-    return AreVectorsEqual(values.vector, row.vector);
-  };
-  if (write.kind == pb::WRITE_KIND_UPSERT && !has_vector(write.values) && had_value(has_vector)) {
-    return true;
+// `matches` returns whether its argument agrees with the export in one field, or nothing if it
+// lacks that field. A write is present if it changed the field to the exported value, and missing
+// if the export has an earlier value instead.
+template <typename Matcher>
+Evidence CompareField(const SampledWrite& write, const Matcher& matches) {
+  const std::optional<bool> has_written_value = matches(write.values);
+  if (!has_written_value) return Evidence::kNone;
+  for (const RowValues& earlier : write.earlier_values) {
+    const std::optional<bool> has_earlier_value = matches(earlier);
+    if (!has_earlier_value) continue;
+    if (*has_written_value) return *has_earlier_value ? Evidence::kNone : Evidence::kPresent;
+    if (*has_earlier_value) return Evidence::kMissing;
   }
-  return std::ranges::any_of(write.values.keys_by_attribute, [&](const auto& written) {
-    const std::string& key = row.keys_by_attribute.at(written.first);
-    return key != written.second && had_value([&](const RowValues& values) {
-             const auto entry = values.keys_by_attribute.find(written.first);
-             return entry != values.keys_by_attribute.end() && entry->second == key;
-           });
+  return Evidence::kNone;
+}
+
+Evidence CompareValues(const RowValues& row, const SampledWrite& write) {
+  Evidence evidence = CompareField(write, [&](const RowValues& values) -> std::optional<bool> {
+    if (values.kind != pb::WRITE_KIND_UPSERT) return std::nullopt;
+    return AreVectorsEqual(values.vector, row.vector);
+  });
+  for (const auto& written : write.values.keys_by_attribute) {
+    // An upsert sets null for an attribute that only the export supplies.
+    if (written.second.empty() && write.values.kind == pb::WRITE_KIND_UPSERT) continue;
+    const auto has_key = [&](const RowValues& values) -> std::optional<bool> {
+      const auto entry = values.keys_by_attribute.find(written.first);
+      if (entry == values.keys_by_attribute.end()) return std::nullopt;
+      return entry->second == row.keys_by_attribute.at(written.first);
+    };
+    evidence = std::max(evidence, CompareField(write, has_key));
+  }
+  return evidence;
+}
+
+Evidence CompareRow(const RowValues& row, const SampledWrite& write) {
+  const pb::WriteKind kind = write.values.kind;
+  if (row.kind == pb::WRITE_KIND_UPSERT) {
+    // The row existed before the delete, even if only in the source.
+    if (kind == pb::WRITE_KIND_DELETE) return Evidence::kMissing;
+    if (const Evidence evidence = CompareValues(row, write); evidence != Evidence::kNone) {
+      return evidence;
+    }
+  }
+  // Without an earlier state, an upsert is assumed to have created its row, and a delete to have
+  // removed it.
+  if (write.earlier_values.empty() && kind != pb::WRITE_KIND_UPDATE) {
+    return kind == row.kind ? Evidence::kPresent : Evidence::kMissing;
+  }
+  return CompareField(write, [&](const RowValues& values) -> std::optional<bool> {
+    if (values.kind == pb::WRITE_KIND_UPDATE) return std::nullopt;
+    return values.kind == row.kind;
   });
 }
 
-// Returns an empty string if no suffix of the writes is mostly missing from `rows`.
+// Whether a correct export rarely has `excess` more missing than present writes in a suffix, given
+// the counts before that suffix. If its source undoes writes independently, that probability is
+// (missing_count / present_count)^excess.
+bool IsExcessSignificant(int excess, int64_t missing_count, int64_t present_count) {
+  if (excess < kMinMissingExcess) return false;
+  return missing_count == 0 ||
+         (missing_count < present_count &&
+          std::pow(static_cast<double>(missing_count) / static_cast<double>(present_count),
+                   excess) <= kMaxFalseRefusalProbability);
+}
+
+// Returns an empty string unless a suffix of the writes is significantly missing from `rows`.
 std::string DescribeMissingWrites(const pb::VersionManifest& manifest,
                                   std::span<const SampledWrite> writes,
                                   std::span<const RowValues> rows) {
+  std::vector<Evidence> evidence(writes.size());
+  std::ranges::transform(rows, writes, evidence.begin(), CompareRow);
   std::string description;
   int compared_count = 0;
   int missing_count = 0;
   int max_excess = 0;
   uint64_t missing_id = 0;
   for (size_t index = 0; index < writes.size(); ++index) {
-    const std::optional<bool> is_missing = PrecedesWrite(rows[index], writes[index]);
-    if (is_missing.has_value()) ++compared_count;
-    if (is_missing.value_or(false) && ++missing_count == 1) missing_id = writes[index].id;
+    if (evidence[index] != Evidence::kNone) ++compared_count;
+    if (evidence[index] == Evidence::kMissing && ++missing_count == 1) {
+      missing_id = writes[index].id;
+    }
     const bool ends_call =
         index + 1 == writes.size() || writes[index + 1].revision != writes[index].revision;
-    if (!ends_call || 2 * missing_count - compared_count <= max_excess) continue;
-    max_excess = 2 * missing_count - compared_count;
+    const int excess = 2 * missing_count - compared_count;
+    const std::span older_evidence = std::span(evidence).subspan(index + 1);
+    if (!ends_call || excess <= max_excess ||
+        !IsExcessSignificant(excess, std::ranges::count(older_evidence, Evidence::kMissing),
+                             std::ranges::count(older_evidence, Evidence::kPresent))) {
+      continue;
+    }
+    max_excess = excess;
     description =
         absl::StrFormat("%d of %d sampled writes from revision %d on, such as that of id %s",
                         missing_count, compared_count, writes[index].revision,
@@ -240,6 +315,7 @@ absl::Status CompareExport(ObjectStore& store, const pb::IndexRecord& index,
   const auto add_earlier_values = [&](const pb::VersionManifest& earlier) -> absl::Status {
     ASSIGN_OR_RETURN(std::vector<RowValues> rows, ReadStoredRows(store, earlier, writes));
     for (size_t row = 0; row < rows.size(); ++row) {
+      if (earlier.base_revision() >= writes[row].revision) continue;
       writes[row].earlier_values.push_back(std::move(rows[row]));
     }
     return absl::OkStatus();
@@ -247,7 +323,7 @@ absl::Status CompareExport(ObjectStore& store, const pb::IndexRecord& index,
   RETURN_IF_ERROR(add_earlier_values(served_manifest));
   // A compaction may have merged the writes into the served version, but not into its predecessor.
   const auto previous =
-      index.versions().find(index.tags().at(manifest.model_tag()).previous_version());
+      index.versions().find(index.tags().at(served.summary().model_tag()).previous_version());
   if (served_manifest.base_revision() > start_revision && previous != index.versions().end()) {
     const auto previous_manifest = ReadManifest(store, GetManifestRef(previous->second));
     const absl::Status status = previous_manifest.ok() ? add_earlier_values(*previous_manifest)
@@ -270,7 +346,8 @@ absl::Status CompareExport(ObjectStore& store, const pb::IndexRecord& index,
 absl::Status CheckExportHasWrites(ObjectStore& store, const pb::IndexRecord& index,
                                   uint64_t version, absl::Status& refusal) {
   const pb::VersionRecord& candidate = index.versions().at(version);
-  const uint64_t served_version = FindCurrentVersion(index, candidate.summary().model_tag());
+  // Deletes and updates apply to every tag, so another one has the earlier rows of a new tag.
+  const uint64_t served_version = FindCountedVersion(index, candidate.summary().model_tag());
   if (!index.has_writes() || served_version == 0) return absl::OkStatus();
   const pb::VersionRecord& served = index.versions().at(served_version);
   if (GetInputVersion(candidate) == GetInputVersion(served)) {

@@ -12,7 +12,7 @@
 namespace flashvec {
 
 // Compares the rows of `version` with a sample of the last writes that its export should include.
-// Sets `refusal` if, from some revision on, most of those rows are as they were before the write.
+// Sets `refusal` if, from some revision on, most of the changed rows are as they were before.
 // Compares nothing if the log or a version is missing or damaged, because a build from an export is
 // how those are replaced. Returns the other errors of `store`.
 absl::Status CheckExportHasWrites(ObjectStore& store, const pb::IndexRecord& index,
