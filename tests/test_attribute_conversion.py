@@ -144,6 +144,41 @@ def test_python_refuses_a_value_that_would_change(cluster, name, value):
         client.search("items", VECTORS[0], 1, filter={name: value}, timeout=60)
 
 
+@pytest.mark.parametrize(
+    ("name", "lower_bound", "upper_bound"),
+    [
+        ("expiry", np.datetime64(999, "ns"), np.datetime64(1001, "ns")),
+        ("expiry", "1970-01-01T00:00:00.000000999Z", "1970-01-01T01:00:00.000001001+01:00"),
+        ("bid", Decimal("1.99999999999999999999"), Decimal("2.00000000000000000001")),
+        ("creator", Decimal(LARGE) - Decimal("0.5"), Decimal(LARGE) + Decimal("0.5")),
+    ],
+)
+def test_range_bound_may_lie_between_two_stored_values(cluster, name, lower_bound, upper_bound):
+    client = cluster.connect()
+
+    def has_match(bounds):
+        result = client.search("items", VECTORS[0], 1, filter={name: bounds}, timeout=60)
+        return len(result.ids) > 0
+
+    for lower in ("$gt", "$gte"):
+        for upper in ("$lt", "$lte"):
+            assert has_match({lower: lower_bound, upper: upper_bound})
+            assert not has_match({lower: lower_bound, upper: lower_bound})
+            assert not has_match({lower: upper_bound, upper: upper_bound})
+
+
+def test_search_reads_a_query_log_with_an_empty_partition(cluster, tmp_path):
+    for hour in range(3):
+        directory = tmp_path / "log" / f"hour={hour}"
+        directory.mkdir(parents=True)
+        if hour != 1:
+            pq.write_table(pa.table({"embedding": list(VECTORS[:2])}), directory / "part-0.parquet")
+        (directory / "_SUCCESS").touch()
+    output_path = tmp_path / "results.jsonl"
+    cluster.run("search", "items", "-k", 1, queries=tmp_path / "log", output=output_path)
+    assert len(output_path.read_text().splitlines()) == 4
+
+
 def test_build_reads_decimals_and_timestamps_exactly_or_refuses_them(cluster, tmp_path):
     path, decimal_type = tmp_path / "a.parquet", pa.decimal128(38, 18)
     sellers = pa.array([Decimal(LARGE), Decimal(LARGE + 1)], decimal_type)

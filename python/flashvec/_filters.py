@@ -11,15 +11,17 @@ import numpy as np
 import numpy.typing as npt
 
 from flashvec._columns import Column, read_column
-from flashvec._decimals import EXPECTED_DECIMAL, convert_decimal
+from flashvec._decimals import EXPECTED_DECIMAL, convert_decimal, round_decimal
 from flashvec._errors import InvalidArgumentError
-from flashvec._times import DATE_DTYPE, EXPECTED_TIME, convert_times
+from flashvec._times import DATE_DTYPE, EXPECTED_TIME, convert_times, round_time
 from flashvec.v1 import search_pb2
 
 Filter = Mapping[str, Any]
 
 _OPERATORS = ("$eq", "$ne", "$in", "$nin", "$lt", "$lte", "$gt", "$gte", "$exists")
 _LOGICAL_OPERATORS = ("$and", "$or", "$not")
+# Rounding a bound in this direction does not change which stored values match.
+_ROUNDS_UP_BY_OPERATOR = {"$lt": True, "$lte": False, "$gt": False, "$gte": True}
 _MAX_DEPTH = 8
 # The nodes check the exact limits. These keep a request below the size that the transport refuses.
 _MAX_VALUE_COUNT = 4096
@@ -34,9 +36,10 @@ def _create_value_error(attribute: str, value: object, expected: str) -> Invalid
     )
 
 
-def _convert_value(attribute: str, value: object) -> dict[str, Any]:
+def _convert_value(attribute: str, value: object, rounds_up: bool | None) -> dict[str, Any]:
     if isinstance(value, datetime.date | np.datetime64) and str(value) != "NaT":
-        (time,), (is_changed,) = convert_times(np.array([value]))
+        bound = value if rounds_up is None else round_time(value, rounds_up)
+        (time,), (is_changed,) = convert_times(np.array([bound]))
         if is_changed:
             raise _create_value_error(attribute, value, EXPECTED_TIME)
         field = "date_value" if time.dtype == DATE_DTYPE else "timestamp_value"
@@ -47,7 +50,9 @@ def _convert_value(attribute: str, value: object) -> dict[str, Any]:
         value = value.item()
     if isinstance(value, decimal.Decimal):
         if (number := convert_decimal(value)) is None:
-            raise _create_value_error(attribute, value, EXPECTED_DECIMAL)
+            if rounds_up is None:
+                raise _create_value_error(attribute, value, EXPECTED_DECIMAL)
+            number = round_decimal(value, rounds_up)
         value = number
     if isinstance(value, float):
         # Nodes of release 0.4.0 take only integers.
@@ -124,8 +129,9 @@ def _add_condition(
     elif set(map(type, values)) <= {str, np.str_}:
         condition.MergeFromString(_encode_strings(values))
     else:
+        rounds_up = _ROUNDS_UP_BY_OPERATOR.get(operator)
         for value in values:
-            condition.values.add(**_convert_value(attribute, value))
+            condition.values.add(**_convert_value(attribute, value, rounds_up))
 
 
 def _add_logical_operator(

@@ -9,6 +9,7 @@ import numpy.typing as npt
 DATE_DTYPE = np.dtype("datetime64[D]")
 TIMESTAMP_DTYPE = np.dtype("datetime64[us]")
 EXPECTED_TIME = "a time that is a 64-bit count of microseconds"
+_UNITS_PER_MICROSECOND = {"ns": 10**3, "ps": 10**6, "fs": 10**9, "as": 10**12}
 
 Times = npt.NDArray[np.datetime64]
 
@@ -33,6 +34,18 @@ def _convert_unit(values: Times, dtype: np.dtype[Any]) -> tuple[Times, npt.NDArr
         return times, times.astype(values.dtype).view(np.int64) != values.view(np.int64)
     except OverflowError:
         return np.zeros(len(values), dtype), np.ones(len(values), bool)
+
+
+def round_time(value: Any, rounds_up: bool) -> np.datetime64:
+    """Rounds a time with a finer unit than microseconds to that unit."""
+    time = _convert_to_numpy(value)
+    unit, step = np.datetime_data(time.dtype)
+    if unit not in _UNITS_PER_MICROSECOND:
+        return time
+    microseconds, remainder = divmod(
+        int(time.astype(np.int64)) * step, _UNITS_PER_MICROSECOND[unit]
+    )
+    return np.datetime64(microseconds + (rounds_up and remainder > 0), "us")
 
 
 def convert_times(values: npt.NDArray[Any]) -> tuple[Times, npt.NDArray[np.bool_]]:

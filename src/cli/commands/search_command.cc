@@ -26,7 +26,7 @@ struct SearchArguments {
   uint32_t k = 0;
   double timeout_ms = 5000;
   size_t concurrency = 8;
-  IdArguments exclude_ids;
+  IdArguments exclude_ids{.trusts_lone_id_column = true};
   std::vector<std::string> exclude_globs;
   std::string file_order;
   bool allows_incomplete_export = false;
@@ -71,6 +71,8 @@ absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arg
                                     {.exclude_globs = arguments.exclude_globs,
                                      .allows_incomplete_export = arguments.allows_incomplete_export,
                                      .allows_table_files = true,
+                                     // A query log may have an empty hour, and no row count.
+                                     .has_expected_row_count = true,
                                      .sorts_numerically = arguments.file_order == "numeric"}));
   std::vector<std::string> paths(files.size());
   std::ranges::transform(files, paths.begin(), &InputFile::path);

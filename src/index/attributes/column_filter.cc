@@ -1,5 +1,6 @@
 #include "index/attributes/column_filter.h"
 
+#include <optional>
 #include <utility>
 
 #include <absl/strings/str_format.h>
@@ -75,12 +76,39 @@ absl::StatusOr<KeyRanges> CompileValues(const v1::FilterCondition& condition, Ke
   return values;
 }
 
+// Returns the empty range between two keys at which a time with a fraction of a microsecond lies,
+// or nothing unless `condition` has such a time as the bound of a range.
+std::optional<KeyRanges> CompileFractionalBound(const v1::FilterCondition& condition,
+                                                KeyType type) {
+  const v1::FilterOperator op = condition.op();
+  if (type != KeyType::kTimestamp || condition.values_size() != 1 ||
+      (op != v1::FILTER_OPERATOR_LT && op != v1::FILTER_OPERATOR_LTE &&
+       op != v1::FILTER_OPERATOR_GT && op != v1::FILTER_OPERATOR_GTE)) {
+    return std::nullopt;
+  }
+  std::string text = condition.values(0).string_value();
+  const size_t point_index = text.find('.');
+  if (point_index == std::string::npos) return std::nullopt;
+  const size_t begin = point_index + sizeof(".123456") - 1;
+  const size_t end = std::min(text.find_first_not_of("0123456789", point_index + 1), text.size());
+  if (text.find_first_not_of('0', begin) >= end) return std::nullopt;
+  const absl::StatusOr<std::string> key =
+      ConvertKey(MakeStringKey(text.erase(begin, end - begin)), type);
+  if (!key.ok()) return std::nullopt;
+  const KeyBound bound = {*key, /*is_after=*/true};
+  return KeyRanges{{bound, bound}};
+}
+
 absl::Status CompileOperator(const v1::FilterCondition& condition, KeyType type,
                              ColumnFilter& filter) {
   const v1::FilterOperator op = condition.op();
   const bool tests_null = op == v1::FILTER_OPERATOR_EXISTS;
-  ASSIGN_OR_RETURN(filter.key_ranges,
-                   CompileValues(condition, tests_null ? KeyType::kBoolean : type));
+  if (std::optional<KeyRanges> bound = CompileFractionalBound(condition, type)) {
+    filter.key_ranges = *std::move(bound);
+  } else {
+    ASSIGN_OR_RETURN(filter.key_ranges,
+                     CompileValues(condition, tests_null ? KeyType::kBoolean : type));
+  }
   KeyRanges& ranges = filter.key_ranges;
   const KeyRange all_keys = KeyRange::CreateUnbounded();
   switch (op) {
