@@ -24,9 +24,9 @@ Before the compaction both had 0.99: a query sees the hidden rows in its scans, 
 
 The merge of the writes samples the live, the written and the removed rows. A query of the sample, or a changed row as a query, marks the changed rows that precede all of an
 equally large live sample, if there are 20. Uniform writes mark none, and cost nothing. K-means groups the marked rows into at most 32 regions of each kind, each stored as a
-count and 16 rows. Written regions are found again from all rows written since the export. Removed ones accumulate until the lists are trained again.
+count and 16 rows. Written regions are found again from all rows written since the export. Removed ones accumulate until the next build from an export.
 
-After its first batch, a query fits a normal distribution to its distances from those 16 rows. It is *near* the region if it expects 0.05 written rows, or k / 4 removed ones,
+After its first batch, a query fits a normal distribution to its distances from those 16 rows. It is *near* the region if it expects 0.05 of its written rows, or 10 + k / 4 removed ones of all regions together,
 before its last result. That needs no assumption about the metric or the shape of the region.
 
 The gate counts its queries near each region at each k. Up to 2% of them, or five, may check themselves. For a region with more, it has evidence instead: the queries behind
@@ -56,5 +56,5 @@ A version with regions adds up to 1,024 distances and 256 KiB to each query. The
 ## Limits
 
 - Fewer than 20 changed rows form no region. The samples have up to 16,384 rows, so neither does a region with under about 0.1% of the changes.
-- New lists have no removed regions. A small region then has the recall of any other that is below a twentieth of the sample; one case had 0.87.
+- A build from an export has no earlier removed regions. A small region then has the recall of any other that is below a twentieth of the sample; cases with new lists had 0.75 to 0.89.
 - Nodes of 0.5.0 ignore the regions.

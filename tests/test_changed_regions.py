@@ -86,3 +86,16 @@ def test_the_recall_of_written_rows_does_not_multiply_the_reads(cluster):
     for k, trained_list_count in trained_list_counts.items():
         assert not misses_target(*index.count_hits(queries, k, only_written=True))
         assert has_trained or index.mean_list_count <= MAX_READ_GROWTH * trained_list_count
+
+
+def test_a_group_of_removed_rows_counts_as_a_whole_and_outlasts_new_training(cluster):
+    random = np.random.default_rng(1)
+    base, log = (generate_vectors(random, count) for count in (20_000, 3000))
+    region = log[0] + 0.2 * generate_vectors(random, 110)
+    index = ScoredIndex(cluster, "group", "l2", base, {}, np.r_[region[:10], log], k_range="10:200")
+    # These form several regions, of which none has a quarter of k = 100.
+    index.delete_rows(index.find_neighbors(log[:1], 150))
+    for options in ([], ["--retrain"]):
+        rebuild_index(cluster, index, *options)
+        for k in (10, 100):
+            assert measure_recall(index, region[10:], k) >= TARGET, (options, k)

@@ -73,14 +73,8 @@ SearchOutcome QueryEvaluator::ScoreAnswer(size_t k, const LocalAnswer& answer) c
 uint64_t QueryEvaluator::FindNearRegions(size_t k, const ProbeModel& model,
                                          const LocalAnswer& answer) const {
   if (answer.distances.empty()) return 0;
-  const QuerySpec query = MakeQuery(k);
-  uint64_t mask = 0;
-  for (int index = 0; const pb::ChangedRegion& region : model.proto().changed_regions()) {
-    const bool is_near =
-        IsNearRegion(region, codec().ToProto().metric(), query, answer.distances.back());
-    mask |= uint64_t{is_near} << index++;
-  }
-  return mask;
+  return flashvec::FindNearRegions(model.proto(), codec().ToProto().metric(), MakeQuery(k),
+                                   answer.distances.back());
 }
 
 std::vector<uint64_t> QueryEvaluator::ListNearestIds(size_t count) const {

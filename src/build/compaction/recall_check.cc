@@ -259,7 +259,7 @@ absl::Status RunScaleCountsTask(TaskContext& context) {
     const double factor =
         std::lerp(kCountFactors[std::max(index - 1, 0)], kCountFactors[index], position);
     *state.mutable_model() = ScaleModel(factor, training, state.model());
-    RETURN_IF_ERROR(SetChangedRegions(context, /*keeps_lists=*/true, *state.mutable_model()));
+    RETURN_IF_ERROR(SetChangedRegions(context, *state.mutable_model()));
     training.set_count_factor(factor);
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_TRAINING, 0, training));
     return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, state);

@@ -231,8 +231,7 @@ absl::Status RunCalibrateTask(TaskContext& context) {
   }
   RETURN_IF_ERROR(next.status());
   if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
-    RETURN_IF_ERROR(SetChangedRegions(context, /*keeps_lists=*/context.spec().has_base_manifest(),
-                                      *next->mutable_model()));
+    RETURN_IF_ERROR(SetChangedRegions(context, *next->mutable_model()));
   }
   return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, *next);
 }

@@ -143,8 +143,7 @@ absl::Status AddChangeSamples(BuildHistory& history, pb::TaskInput& task) {
   return absl::OkStatus();
 }
 
-absl::Status SetChangedRegions(const TaskContext& context, bool keeps_lists,
-                               pb::ProbeModel& model) {
+absl::Status SetChangedRegions(const TaskContext& context, pb::ProbeModel& model) {
   const Matrix no_rows(0, context.layout().dimension());
   ASSIGN_OR_RETURN(const auto parts,
                    context.ReadMessages<pb::ChangeSample>(pb::BLOB_CHANGE_SAMPLE));
@@ -154,14 +153,14 @@ absl::Status SetChangedRegions(const TaskContext& context, bool keeps_lists,
   for (const pb::ChangeSample& part : parts) {
     live.AddRows(part.live());
     written.AddRows(part.written());
-    if (keeps_lists) removed.AddRows(part.removed());
+    removed.AddRows(part.removed());
   }
   RegionRows written_rows{no_rows};
   RegionRows removed_rows{no_rows};
   ASSIGN_OR_RETURN(const pb::ProbeModel base_model, ReadBaseModel(context));
   for (const pb::ChangedRegion& region : base_model.changed_regions()) {
     // A merge samples all written rows again, but only the rows that it removes itself.
-    if (region.is_removed() ? keeps_lists : parts.empty()) {
+    if (region.is_removed() || parts.empty()) {
       AddSampledRows(region, region.is_removed() ? removed_rows : written_rows);
     }
   }

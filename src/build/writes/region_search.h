@@ -22,7 +22,7 @@ GroundTruth FindConcentratedRows(Metric metric, MatrixView changed, MatrixView r
 absl::Status AddChangeSamples(BuildHistory& history, pb::TaskInput& task);
 
 // Replaces the `changed_regions` of `model` with those of the build, which no query checks yet.
-// `keeps_lists` is false if the build trains new ones, which then lack no removed rows.
-absl::Status SetChangedRegions(const TaskContext& context, bool keeps_lists, pb::ProbeModel& model);
+// The removed ones outlast new training, since the results behind them stay as dense.
+absl::Status SetChangedRegions(const TaskContext& context, pb::ProbeModel& model);
 
 }  // namespace flashvec

@@ -1,6 +1,7 @@
 #include "index/query/changed_regions.h"
 
-#include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 #include <numbers>
 #include <vector>
@@ -17,6 +18,10 @@ namespace {
 // The expected number of written rows in an answer that counts as near them. The margin below 1
 // covers the error of a small sample of rows.
 constexpr double kMinWrittenResultCount = 0.05;
+
+// At a small k, many ordinary queries expect a few removed rows. They would exhaust the share that
+// may check itself, and hide the displaced queries in the gate's mean.
+constexpr double kExtraRemovedCount = 10;
 
 // The probability that a standard normal variable exceeds `value`, by Lin's approximation.
 double ComputeNormalTail(double value) {
@@ -42,22 +47,37 @@ double EstimateNearerRowCount(const pb::ChangedRegion& region, Metric metric,
 
 }  // namespace
 
-bool IsNearRegion(const pb::ChangedRegion& region, Metric metric, const QuerySpec& query,
-                  double last_distance) {
-  const double count = EstimateNearerRowCount(region, metric, query.vector, last_distance) *
-                       (query.filter == nullptr ? 1 : query.filter->EstimateRowShare());
-  return count > (region.is_removed() ? (kToleratedDepthRatio - 1) * static_cast<double>(query.k)
-                                      : kMinWrittenResultCount);
+uint64_t FindNearRegions(const pb::ProbeModel& model, Metric metric, const QuerySpec& query,
+                         double last_distance) {
+  const auto& regions = model.changed_regions();
+  const double row_share = query.filter == nullptr ? 1 : query.filter->EstimateRowShare();
+  std::array<double, kMaxChangedRegionCount> counts = {};
+  double removed_count = 0;
+  for (int i = 0; i < regions.size(); ++i) {
+    counts[i] = row_share * EstimateNearerRowCount(regions[i], metric, query.vector, last_distance);
+    if (regions[i].is_removed()) removed_count += counts[i];
+  }
+  const bool is_displaced =
+      removed_count >
+      (kToleratedDepthRatio - 1) * static_cast<double>(query.k) + kExtraRemovedCount;
+  uint64_t mask = 0;
+  for (int i = 0; i < regions.size(); ++i) {
+    const bool is_near = regions[i].is_removed()
+                             ? is_displaced && 2 * regions.size() * counts[i] > removed_count
+                             : counts[i] > kMinWrittenResultCount;
+    mask |= uint64_t{is_near} << i;
+  }
+  return mask;
 }
 
 const pb::ChangedRegion* FindCheckedRegion(const pb::ProbeModel& model, Metric metric,
                                            const QuerySpec& query, double last_distance) {
-  for (const pb::ChangedRegion& region : model.changed_regions()) {
-    if (query.k <= region.max_checked_k() && IsNearRegion(region, metric, query, last_distance)) {
-      return &region;
-    }
+  uint64_t mask = 0;
+  for (int i = 0; i < model.changed_regions_size(); ++i) {
+    mask |= uint64_t{query.k <= model.changed_regions(i).max_checked_k()} << i;
   }
-  return nullptr;
+  if (mask != 0) mask &= FindNearRegions(model, metric, query, last_distance);
+  return mask == 0 ? nullptr : &model.changed_regions(std::countr_zero(mask));
 }
 
 }  // namespace flashvec

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "flashvec/internal/probe_model.pb.h"
 #include "index/metric.h"
@@ -15,11 +16,11 @@ namespace flashvec {
 // The bits of pb::RecallCurve::near_region_mask.
 inline constexpr size_t kMaxChangedRegionCount = 64;
 
-// Whether an answer to `query` that ends at `last_distance`, a result of ComputeDistance, may need
-// a written row of `region`, or lies behind many of its removed rows. Results are identical on
-// every CPU.
-bool IsNearRegion(const pb::ChangedRegion& region, Metric metric, const QuerySpec& query,
-                  double last_distance);
+// Sets bit i if an answer to `query` that ends at `last_distance`, a result of ComputeDistance, may
+// need a written row of region i. Also if it lies behind many removed rows of all regions together,
+// and region i has a fair share of those. Results are identical on every CPU.
+uint64_t FindNearRegions(const pb::ProbeModel& model, Metric metric, const QuerySpec& query,
+                         double last_distance);
 
 // Returns the first such region of `model` whose `max_checked_k` covers the query, or null. The
 // written regions of a model precede the removed ones.
