@@ -124,6 +124,38 @@ An insertion takes 2 µs more. Where the keys cannot separate two kinds, the sea
 In three, one unusual row in a cell of another kind is a neighbor of most queries. In two, the code of one such row has an error beyond its margin,
 and the distance limit is exactly that row's.
 
+## Rare kinds of row
+
+[A test](bugs/written-rows-miss-rare-kind.md) found rows that have ordinary norms, but use dimensions that their cells lack. These are the recalls at k = 1
+of 16 such cases: 100,000 rows, of which 0.01% to 0.2% are rare, under `ip` and `cosine`, with 150 queries each and a target of 0.9.
+
+| Option | Outcome |
+| --- | --- |
+| The rule above | 0.61 to 0.97 |
+| A result beyond the tail counts by the share of scanned cells that rank before its own. That share is uniform if the keys do not predict it | 0.75 to 0.99. I had expected this to suffice, but it needs a rare row among the scanned cells |
+| Also pass for the best row of the 16th cell as the bound, with the allowed misses of 16 results | 0.81 to 1.00 |
+| **The same with the allowed misses of 5 results, for searches with fewer than 8** | 0.89 in one case, and 0.93 to 1.00 in the others. Without the first option, up to 0.03 less |
+| Keep rows with a high leverage in their cell apart, and scan them always | Not built, for lack of time. It needs a covariance of the residuals and an unbounded list of outliers. A diagonal covariance would miss a rotated kind |
+
+These are single runs on a busy machine. Each entry has the scanned cells and the CPU time in µs. The queries for `tower` are limited to the distance of the k-th of a million built rows.
+
+| Written rows | Before | Now |
+| --- | --- | --- |
+| `tower`, 30,000, k = 10 | 98, 55 | 226, 146 |
+| `tower`, 30,000, k = 100 | 114, 68 | 219, 157 |
+| `tower`, 30,000, k = 2,000 | 123, 98 | 126, 107 |
+| `tower`, 300,000, k = 1 | 159, 143 | 568, 435 |
+| `tower`, 300,000, k = 10 | 222, 187 | 564, 419 |
+| `tower`, 300,000, k = 100 | 274, 241 | 299, 303 |
+| `tower`, 300,000, k = 2,000 | 433, 533 | 433, 548 |
+| Gaussian, `ip`, 100,000, k = 1 | 422, 253 | 816, 442 |
+| The same, k = 10 | 423, 234 | 423, 221 |
+| The same, k = 1 for a row's own vector | 131, 94 | 952, 427 |
+| 20 variants, `l2`, 100,000, k = 1 for a row's own vector | 125, 125 | 1,244, 632 |
+
+**What remains.** This is still an estimate, and no bound. A rare row is found only as often as its cell is scanned, so a handful of them among
+common rows that need few cells can be missed. The case of `RowSearchKnownIssueTest` rose from 0.55 to 1.00 at k = 2 and from 0.86 to 1.00 at k = 5, but stays at 0.898 at k = 10.
+
 ## Filters and deleted rows
 
 Tags could not describe a list or an updated value, and their cost followed all rows. Each attribute now has sorted runs of postings, one for each

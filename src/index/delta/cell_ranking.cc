@@ -4,8 +4,10 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <numbers>
 #include <utility>
 
+#include "util/portable_math.h"
 #include "util/prefetch.h"
 
 namespace flashvec {
@@ -41,6 +43,8 @@ constexpr float kScaleMargin = 1.1F;
 // duplicates, which are found and missed together.
 constexpr float kMaxEqualGap = 0.25F;
 constexpr float kMinTailScale = 1e-6F;
+// The tail does not describe a result if it expects fewer scanned cells with such a cosine.
+constexpr double kMinExpectedCellCount = 0.25;
 
 }  // namespace
 
@@ -165,8 +169,22 @@ double CellRanking::EstimateMissRatio(size_t result_count, double miss_rate) {
   const double multiplicity =
       std::min(MeasureMultiplicity(tail), std::max(static_cast<double>(result_count), 1.0));
   const float best_key = keys_[FindMinimum(keys_)];
-  const double found_count = std::ranges::count_if(
-      result_cosines_, [best_key](float cosine) { return cosine > best_key; });
+  // This count assumes no distribution. A result beyond the tail may be of a rare kind that the
+  // keys do not predict. The share of the ranked cells with a better key is then uniform, so it is
+  // below the miss rate only with that probability.
+  const double max_tail_cosine =
+      tail.origin + tail.scale * std::numbers::ln2 *
+                        PortableLog2(static_cast<double>(tail.cell_count) / kMinExpectedCellCount);
+  double found_count = 0;
+  for (const float cosine : result_cosines_) {
+    if (cosine > best_key) {
+      ++found_count;
+    } else if (cosine > max_tail_cosine) {
+      const double better_count =
+          std::ranges::count_if(ranked_keys_, [cosine](float key) { return key < cosine; });
+      found_count += better_count / static_cast<double>(ranked_keys_.size());
+    }
+  }
   const size_t irrelevant_count = std::ranges::count_if(dense_cell_cosines_, [&](float cosine) {
     return cosine < tail.origin - std::abs(tail.origin) / 2;
   });

@@ -29,6 +29,11 @@ constexpr double kCellCountMargin = 1.15;
 constexpr double kMaxCellGrowth = 3;
 // The answer may have only the first results, so those up to this fraction reach the target too.
 constexpr size_t kPrefixDivisor = 16;
+// A search with fewer results is also estimated for a wider bound: the score of this rank among the
+// best rows of the cells. The allowed misses are then those of the last count of results.
+constexpr size_t kMinResultCount = 8;
+constexpr size_t kWideBoundRank = 16;
+constexpr size_t kWideBoundResultCount = 5;
 
 // The times to score a centroid, to read a record and to scan a cell.
 constexpr size_t kPostingsPerCentroid = 4;
@@ -159,7 +164,19 @@ double RowSearch::EstimateMissRatio() {
     return ranking_.EstimateMissRatio(count + has_tie, 1 - query_.recall_target);
   };
   const double ratio = estimate_ratio(bound_);
-  if (ratio > 1 || results_.size() < kPrefixDivisor) return ratio;
+  if (ratio > 1) return ratio;
+  if (results_.size() < kMinResultCount) {
+    // One extreme row would otherwise end the search before it has seen a rare kind of row.
+    std::vector<float> scores;
+    for (const ScannedCell& cell : scanned_cells_) {
+      if (cell.row_count > 0) scores.push_back(cell.best_score);
+    }
+    const float score = scores[selector_.SelectSmallest(scores, kWideBoundRank).back()];
+    ranking_.SetBound(std::max(score, bound_ / distance_scale_));
+    ranking_.MeasureCosines(scanned_cells_, /*results=*/{});
+    return ranking_.EstimateMissRatio(kWideBoundResultCount, 1 - query_.recall_target);
+  }
+  if (results_.size() < kPrefixDivisor) return ratio;
   const auto last = results_.begin() + (results_.size() / kPrefixDivisor - 1);
   std::ranges::nth_element(results_, last, {}, &Result::neighbor);
   ranking_.SetBound(last->neighbor.distance / distance_scale_);

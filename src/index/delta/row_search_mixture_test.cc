@@ -123,8 +123,7 @@ struct RecallCounter {
 };
 
 // Returns the recall of each of its requests.
-std::vector<double> MeasureRecalls(Metric metric, size_t mixture_number) {
-  const Mixture mixture = GetMixture(mixture_number);
+std::vector<double> MeasureRecalls(Metric metric, const Mixture& mixture) {
   Component query_kind = mixture.front();
   query_kind.variant_count = 1;
   const Matrix vectors = DrawVectors(metric, mixture, kRowCount, /*seed=*/1);
@@ -137,7 +136,7 @@ std::vector<double> MeasureRecalls(Metric metric, size_t mixture_number) {
 
   // The depth of the expected rows, and k. If that is larger, `max_distance` ends the answer.
   constexpr std::pair<size_t, size_t> kRequests[] = {
-      {1, 1}, {10, 10}, {10, 1000}, {200, 200}, {1000, 1000}};
+      {1, 1}, {1, 1000}, {2, 2}, {5, 5}, {10, 10}, {10, 1000}, {200, 200}, {1000, 1000}};
   RecallCounter counters[std::size(kRequests)];
   std::vector<float> distances(kRowCount);
   RowSearch search;
@@ -167,14 +166,27 @@ std::vector<double> MeasureRecalls(Metric metric, size_t mixture_number) {
 
 // An expected failure: nearly all queries need one row, whose cell has rows of another kind.
 TEST(RowSearchKnownIssueTest, StillMissesAFrequentNeighborInACellOfAnotherKind) {
-  EXPECT_THAT(MeasureRecalls(kInnerProduct, /*mixture_number=*/76),
+  EXPECT_THAT(MeasureRecalls(kInnerProduct, GetMixture(/*number=*/76)),
               testing::Contains(testing::Lt(kRecallTarget)));
+}
+
+// The queries mostly weight the dimensions that only the rare rows use. Those have ordinary norms.
+TEST(RowSearchRareKindTest, ReachesTheTargetAtAnyDepth) {
+  for (const double weight : {0.0005, 0.002}) {
+    const Mixture mixture = {{.weight = 0, .first_dimension = 24, .decay = 0.5F},
+                             {.dimension_count = 24},
+                             {.weight = weight}};
+    EXPECT_THAT(MeasureRecalls(kInnerProduct, mixture), testing::Each(testing::Ge(kRecallTarget)))
+        << "weight " << weight;
+  }
 }
 
 using RowSearchMixtureTest = testing::TestWithParam<std::tuple<Metric, size_t>>;
 
 TEST_P(RowSearchMixtureTest, ReachesTheTargetAtAnyDepth) {
-  EXPECT_THAT(std::apply(MeasureRecalls, GetParam()), testing::Each(testing::Ge(kRecallTarget)));
+  const auto [metric, mixture_number] = GetParam();
+  EXPECT_THAT(MeasureRecalls(metric, GetMixture(mixture_number)),
+              testing::Each(testing::Ge(kRecallTarget)));
 }
 
 INSTANTIATE_TEST_SUITE_P(All, RowSearchMixtureTest,
