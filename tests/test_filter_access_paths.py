@@ -95,10 +95,15 @@ def test_random_selective_filters_keep_the_promise(index, dataset):
     check_selective_filters(index, dataset.queries, seed=1)
 
 
-def test_disjunction_reads_only_the_lists_of_its_operands(cluster, index, dataset):
+def test_disjunction_reads_only_the_lists_of_its_operands(index, dataset):
     operands = [{"shop": "s1"}, {"tags": 3}, {"tags": 400}, {"price": 500}]
-    counts = [count_scanned_lists(cluster, index, dataset.queries, each) for each in operands]
-    assert count_scanned_lists(cluster, index, dataset.queries, {"$or": operands}) <= sum(counts)
+
+    # The nodes' counters would include the scans of hedged attempts.
+    def sum_answer_lists(conditions):
+        results = index.check_answers(dataset.queries, K, filter=conditions)
+        return sum(result.cost.lists_scanned for result in results)
+
+    assert 0 < sum_answer_lists({"$or": operands}) <= sum(map(sum_answer_lists, operands))
 
 
 def test_attributes_share_value_lists_if_flash_has_no_room(cluster, dataset, regions):
