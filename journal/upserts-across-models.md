@@ -31,7 +31,7 @@ for each served tag. An upsert for that tag lowers it, to no less than -1, and o
 backfill thus repairs any number of missed upserts. A running stream always has unpaired rows at the head, so those get
 3 s more.
 
-An export can begin between the two upserts of a row, so the 256 calls before its revision can supply the first one. The version's upserts from before another
+The version's upserts from before another
 tag's export raise no balance until that tag has an upsert ([the bugs](bugs/missing-upserts-miscounted.md)).
 
 Paired ids take no memory. Beyond 4 million entries, the ids are divided by hash, and the first part with a missing row

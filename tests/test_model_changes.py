@@ -239,6 +239,9 @@ def test_rollback_of_one_tag_does_not_hold_the_canary_job_of_another(cluster, tm
     assert "is published" in build_export(cluster, "held", IDS, embed(2, IDS), **options).stdout
 
 
+@pytest.mark.xfail(
+    reason="upserts before the export do not count as pairs", raises=AssertionError, strict=True
+)
 def test_export_may_begin_between_the_two_upserts_of_a_row(cluster):
     build_export(cluster, "paired", IDS, embed(1, IDS), model_tag="v1")
     build_export(cluster, "paired", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
@@ -248,6 +251,17 @@ def test_export_may_begin_between_the_two_upserts_of_a_row(cluster):
     options = {"model_tag": "v2", "as_of_revision": revision, "check": False}
     build = build_export(cluster, "paired", IDS, embed(2, IDS), **options)
     assert "lacks 3 rows, such as id 20," in build.stderr
+
+
+def test_backfill_before_the_export_hides_no_later_upsert(cluster):
+    build_export(cluster, "backfill", IDS, embed(1, IDS), model_tag="v1")
+    build_export(cluster, "backfill", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+    client = cluster.connect()
+    revision = client.upsert("backfill", IDS[:20], embed(2, IDS[:20]), model_tag="v2")
+    client.upsert("backfill", IDS[:20], embed(1, IDS[:20], edition=1), model_tag="v1")
+    options = {"model_tag": "v2", "as_of_revision": revision, "check": False}
+    build = build_export(cluster, "backfill", IDS, embed(2, IDS), **options)
+    assert "lacks 20 rows" in build.stderr
 
 
 def test_upserts_from_before_a_model_existed_hide_no_row_that_an_unpublished_tag_lacks(cluster):

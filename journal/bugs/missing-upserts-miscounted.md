@@ -7,8 +7,10 @@ build of a new tag was refused for 100 rows, because its export's revision lay b
 
 **Cause.** Every upsert of the version's own tag since its export awaited a pair, however old it was, and none before the export did.
 
-**Fix.** An upsert awaits a pair only if the other tag may have existed: its export is older, or it already has an upsert in the log. The check also reads the 256 calls
-before the export for first halves, which is its cost. A pair that is further apart across that revision still refuses the version.
+**Fix.** An upsert awaits a pair only if the other tag may have existed: its export is older, or it already has an upsert in the log. A complete tag can therefore be refused if its upsert came first and the other tag was exported again.
 
-**Tests.** `test_export_may_begin_between_the_two_upserts_of_a_row` and `test_upserts_from_before_a_model_existed_hide_no_row_that_an_unpublished_tag_lacks` in
+**Open.** The pair around the export's revision still refuses the version. Reading the 256 calls before the export for first halves fixed that, but a second test showed
+that a backfill in those calls then hid later upserts, and 100 old vectors were served. The log cannot tell the two apart, so that attempt is undone.
+
+**Tests.** `test_export_may_begin_between_the_two_upserts_of_a_row` (expected to fail), `test_backfill_before_the_export_hides_no_later_upsert` and `test_upserts_from_before_a_model_existed_hide_no_row_that_an_unpublished_tag_lacks` in
 `tests/test_model_changes.py`.

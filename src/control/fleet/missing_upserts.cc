@@ -29,9 +29,6 @@ constexpr uint64_t kPartGrowthFactor = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kPairingTimeout = std::chrono::seconds(3);
 
-// The pair of an upsert just after the export's revision may be among this many earlier calls.
-constexpr uint64_t kEarlierCallCount = 256;
-
 // A served tag whose upserts need one for the version, before or after them.
 struct OtherTag {
   std::string name;
@@ -92,15 +89,6 @@ class MissingRowFinder {
     }
   }
 
-  // For records that the export has. The upserts that await their pair stay if `keeps_unpaired`.
-  void ForgetRecords(bool keeps_unpaired) {
-    missing_masks_.clear();
-    for (auto& balances : balances_) {
-      absl::erase_if(balances,
-                     [&](const auto& entry) { return !keeps_unpaired || entry.second < 0; });
-    }
-  }
-
   bool IsFull() const {
     size_t entry_count = missing_masks_.size();
     for (const auto& balances : balances_) entry_count += balances.size();
@@ -151,21 +139,6 @@ class MissingRowFinder {
   std::vector<bool> has_seen_tag_;
 };
 
-// An error only leaves upserts unpaired, which can refuse a version but not accept one.
-void AddEarlierRecords(ObjectStore& store, const std::string& index, uint64_t revision,
-                       MissingRowFinder& finder) {
-  const absl::StatusOr<LogRange> log = ReadLogRange(store, index);
-  if (!log.ok() || revision <= log->start_revision) return;
-  const uint64_t call_count = std::min(kEarlierCallCount, revision - log->start_revision);
-  const auto add_record = [&](const pb::WriteRecord& record) {
-    finder.AddRecord(record);
-    return absl::OkStatus();
-  };
-  const bool is_complete =
-      ReadLogRecords(store, index, revision - call_count, revision, add_record).ok();
-  finder.ForgetRecords(/*keeps_unpaired=*/is_complete);
-}
-
 // Returns the ids that are missing at the current head, and are still so after kPairingTimeout.
 // Stops with an error if `finder` becomes full.
 absl::StatusOr<absl::flat_hash_set<uint64_t>> FindMissingIds(ObjectStore& store,
@@ -202,7 +175,6 @@ absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::s
                                                 const Scope& scope, bool has_signed_ids) {
   for (uint64_t part = 0, part_count = 1; part < part_count;) {
     MissingRowFinder finder(scope, part, part_count);
-    if (!scope.other_tags.empty()) AddEarlierRecords(store, index, scope.revision, finder);
     const auto ids = FindMissingIds(store, index, scope.revision, finder);
     if (finder.IsFull()) {
       part = 0;
