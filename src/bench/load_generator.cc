@@ -75,7 +75,9 @@ class LoadRun {
     outcome.lists_scanned = result.lists_scanned;
     outcome.node_count = result.node_count;
     outcome.attempt_count = result.attempt_count;
+    outcome.phase_times_us = std::move(result.phase_times_us);
     if (!result.ok()) {
+      outcome.error_message = result.error_message;
       std::call_once(first_error_flag_, [&] { first_error_ = result.error_message; });
     } else if (request.perturbation_seed == 0 && request.query_index < answers_.size() &&
                (options_.scored_version == 0 || result.version == options_.scored_version) &&

@@ -46,6 +46,8 @@ struct RequestOutcome {
   uint32_t lists_scanned = 0;
   uint16_t node_count = 0;
   uint16_t attempt_count = 0;
+  std::vector<uint32_t> phase_times_us;
+  std::string error_message;
 };
 
 struct KeptAnswer {

@@ -5,8 +5,12 @@
 #include <numeric>
 #include <vector>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 
+#include "flashvec/v1/search.pb.h"
 #include "index/query/recall_scorer.h"
 #include "index/recall_promise.h"
 #include "util/sample_statistics.h"
@@ -127,13 +131,25 @@ absl::Status WriteTimeline(const std::filesystem::path& path, const LoadRecord& 
 
 absl::Status WriteRequestLog(const std::filesystem::path& path, const LoadRecord& record) {
   std::ofstream file(path);
-  file << "offset_us,query_index,k,status,latency_ms,version,lists,nodes,attempts\n";
+  file << "offset_us,query_index,k,status,latency_ms,version,lists,nodes,attempts,send_delay_us";
+  for (int phase = 0; phase < v1::SearchPhase_ARRAYSIZE; ++phase) {
+    const std::string name = absl::AsciiStrToLower(v1::SearchPhase_Name(phase));
+    file << ',' << absl::StripPrefix(name, "search_phase_") << "_us";
+  }
+  file << ",error\n";
   for (const RequestOutcome& outcome : record.outcomes) {
-    file << absl::StreamFormat("%.0f,%d,%d,%s,%.3f,%d,%d,%d,%d\n",
-                               ToSeconds(outcome.request.offset) * 1e6, outcome.request.query_index,
-                               outcome.request.k, GetErrorCodeName(outcome.code),
-                               ToMilliseconds(outcome.latency), outcome.version,
-                               outcome.lists_scanned, outcome.node_count, outcome.attempt_count);
+    file << absl::StreamFormat(
+        "%.0f,%d,%d,%s,%.3f,%d,%d,%d,%d,%.0f", ToSeconds(outcome.request.offset) * 1e6,
+        outcome.request.query_index, outcome.request.k, GetErrorCodeName(outcome.code),
+        ToMilliseconds(outcome.latency), outcome.version, outcome.lists_scanned, outcome.node_count,
+        outcome.attempt_count, ToSeconds(outcome.send_delay) * 1e6);
+    for (size_t phase = 0; phase < v1::SearchPhase_ARRAYSIZE; ++phase) {
+      file << ',' << (phase < outcome.phase_times_us.size() ? outcome.phase_times_us[phase] : 0);
+    }
+    // Without quoting, every line splits at its commas.
+    file << ','
+         << absl::StrReplaceAll(outcome.error_message, {{",", ";"}, {"\"", "'"}, {"\n", " "}})
+         << '\n';
   }
   return CloseFile(file, path);
 }

@@ -34,6 +34,9 @@ void EncodeOutcome(const RequestOutcome& outcome, pb::RecordedRun::Outcome& mess
   message.set_lists_scanned(outcome.lists_scanned);
   message.set_node_count(outcome.node_count);
   message.set_attempt_count(outcome.attempt_count);
+  message.mutable_phase_times_us()->Assign(outcome.phase_times_us.begin(),
+                                           outcome.phase_times_us.end());
+  message.set_error_message(outcome.error_message);
 }
 
 RequestOutcome DecodeOutcome(const pb::RecordedRun::Outcome& message) {
@@ -44,7 +47,9 @@ RequestOutcome DecodeOutcome(const pb::RecordedRun::Outcome& message) {
           .version = message.version(),
           .lists_scanned = message.lists_scanned(),
           .node_count = static_cast<uint16_t>(message.node_count()),
-          .attempt_count = static_cast<uint16_t>(message.attempt_count())};
+          .attempt_count = static_cast<uint16_t>(message.attempt_count()),
+          .phase_times_us = {message.phase_times_us().begin(), message.phase_times_us().end()},
+          .error_message = message.error_message()};
 }
 
 absl::Status CheckSameExperiment(const RecordedRun& first, const RecordedRun& other) {

@@ -26,8 +26,9 @@ RecordedRun MakeRun(uint64_t generator_index) {
 TEST(RecordedRunTest, FileKeepsEveryMeasurement) {
   RecordedRun run = MakeRun(3);
   run.version.set_version(7);
-  run.load.outcomes = {{{Duration(1), 2, 3}, Duration(4), Duration(5), ErrorCode::kOk, 6, 7, 8, 9},
-                       {.code = ErrorCode::kUnavailable}};
+  run.load.outcomes = {
+      {{Duration(1), 2, 3}, Duration(4), Duration(5), ErrorCode::kOk, 6, 7, 8, 9, {10, 11}, "text"},
+      {.code = ErrorCode::kUnavailable}};
   run.load.first_error = "no replica";
   run.recalls = {{2, 3, 0.5}};
   run.stats_before["node0"].set_cpu_seconds(1);
@@ -44,7 +45,7 @@ TEST(RecordedRunTest, FileKeepsEveryMeasurement) {
   EXPECT_EQ(loaded.load.first_error, "no replica");
   EXPECT_THAT(loaded.load.outcomes,
               ElementsAre(FieldsAre(FieldsAre(Duration(1), 2, 3, 0), Duration(4), Duration(5),
-                                    ErrorCode::kOk, 6, 7, 8, 9),
+                                    ErrorCode::kOk, 6, 7, 8, 9, ElementsAre(10, 11), "text"),
                           testing::Field(&RequestOutcome::code, ErrorCode::kUnavailable)));
   EXPECT_THAT(loaded.recalls, ElementsAre(FieldsAre(2, 3, 0.5)));
   EXPECT_EQ(loaded.stats_before["node0"].cpu_seconds(), 1);

@@ -180,6 +180,8 @@ struct SearchResult {
   uint32_t drive_reads = 0;
   uint64_t drive_bytes_read = 0;
   uint32_t node_count = 0;
+  // Indexed by flashvec.v1.SearchPhase; empty if the node does not report them.
+  std::vector<uint32_t> phase_times_us;
 
   // Requests sent for this query, including retries and hedges. Also set for errors.
   uint32_t attempt_count = 0;

@@ -70,6 +70,7 @@ SearchResult CreateSearchResult(const v1::SearchResponse& response) {
           .drive_reads = cost.drive_reads(),
           .drive_bytes_read = cost.drive_bytes_read(),
           .node_count = cost.node_count(),
+          .phase_times_us = {cost.phase_times_us().begin(), cost.phase_times_us().end()},
           .serialized_attributes = attributes.SerializeAsString()};
 }
 

@@ -121,6 +121,7 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
                                            ? ticket.AdmitQuery()
                                            : ticket.AdmitQueuedQuery(query.admission.queue_time);
   CO_RETURN_IF_ERROR(co_await admission);
+  query.timer.EndPhase(v1::SEARCH_PHASE_QUEUE);
 
   const VersionData& version = query.pinned.data();
   const auto plan = plans_.AcquireObject();
@@ -149,6 +150,7 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     if (plan->step() == QueryPlan::Step::kScanLists && plan->scan_step_count() > 0) {
       context_.counters.RecordEvent(Event::kRepeatedScan);
     }
+    const bool is_routing = plan->step() == QueryPlan::Step::kScoreGroups;
     CO_RETURN_IF_ERROR(co_await executor.RunStep());
     if (std::ranges::any_of(plan->tasks(),
                             [](const ShardTask* task) { return IsLongTask(*task); })) {
@@ -157,6 +159,7 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     } else {
       advance_plan();
     }
+    query.timer.EndPhase(is_routing ? v1::SEARCH_PHASE_ROUTING : v1::SEARCH_PHASE_MERGE);
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(CheckDepthLimit(*plan, query));

@@ -9,6 +9,7 @@
 
 #include "flashvec/v1/search.pb.h"
 #include "index/query/shard_task.h"
+#include "serve/coordinator/phase_timer.h"
 #include "serve/peers/shard_scope.h"
 
 namespace flashvec {
@@ -65,6 +66,7 @@ struct Query {
   google::protobuf::RepeatedField<float> original_vector = request.query();
   TimePoint arrival_time;
   TimePoint deadline;
+  PhaseTimer timer{arrival_time};
   Priority priority = Priority::kInteractive;
   NodeAdmission admission;
   // By another node, which counts the query in its metrics.

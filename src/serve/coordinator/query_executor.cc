@@ -125,6 +125,7 @@ Task<absl::Status> QueryExecutor::SearchWrittenRows() {
   }
   CO_RETURN_IF_ERROR(co_await AwaitAll(std::move(searches)));
   for (const MemberIndex member : members) AddInvolvedMember(member);
+  query_.timer.EndPhase(v1::SEARCH_PHASE_WRITTEN_ROWS);
   co_return absl::OkStatus();
 }
 
@@ -154,10 +155,13 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
     for (const TaskBundle& bundle : local_bundles) {
       for (ShardTask* task : bundle) runs.push_back(ScoreLocally(*task));
     }
+    query_.timer.EndPhase(v1::SEARCH_PHASE_ROUTING);
   }
   const Task<> release =
       IsScanning() || remote_bundles.empty() ? Task<>() : ReleaseTicketAfterDelay();
   const absl::Status status = co_await AwaitAll(std::move(runs));
+  query_.timer.EndPhase(IsScanning() ? v1::SEARCH_PHASE_REMOTE_SCAN
+                                     : v1::SEARCH_PHASE_REMOTE_ROUTING);
   for (const ShardTask* task : plan_.tasks()) {
     if (!IsScanning()) break;
     query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
@@ -217,9 +221,11 @@ Task<absl::Status> QueryExecutor::RunRemotely(const TaskBundle& bundle) {
 }
 
 Task<absl::Status> QueryExecutor::RunLocalScans(const TaskBundles& bundles) {
+  query_.timer.StartLocalScans();
   std::vector<Task<absl::Status>> scans;
   for (const TaskBundle& bundle : bundles) scans.push_back(ScanWithStallHedge(bundle));
   const absl::Status status = co_await AwaitAll(std::move(scans));
+  query_.timer.EndLocalScans();
   // The ticket still has the bytes of any lists that another replica sent or scanned.
   ticket_.ReleaseBytes();
   co_return status;
@@ -230,6 +236,7 @@ Task<absl::Status> QueryExecutor::ScanLocally(const TaskBundle& bundle) {
       const ReadCost cost,
       co_await searcher_.ScanLists(query_.CreateScope(bundle.front()->shard), bundle, ticket_));
   AddReadCost(cost);
+  query_.timer.AddScanTime(cost.scan_time);
   co_return absl::OkStatus();
 }
 
@@ -278,6 +285,8 @@ void QueryExecutor::WriteResponse() {
   response.set_is_below_target(plan_.IsBelowTarget());
   response.mutable_cost()->set_lists_scanned(plan_.CountScannedLists());
   response.mutable_cost()->set_node_count(involved_members_.size());
+  query_.timer.EndPhase(v1::SEARCH_PHASE_MERGE);
+  query_.timer.WritePhaseTimes(*response.mutable_cost());
 }
 
 }  // namespace flashvec

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kBatchReadDeadlineOffset = std::chrono::hours(1);
 // Reading the clock for every list would take 1% of a query's time.
 constexpr size_t kProgressReportBytes = size_t{64} << 10;
+// One read in this many is timed, for the same reason. It is coprime with the reads of a poll, of
+// which the first is not prefetched.
+constexpr int kScanTimeSampleInterval = 13;
 
 // Delays the replies behind it by 4 ms at 1 Gbit/s.
 constexpr size_t kFetchChunkBytes = size_t{512} << 10;
@@ -77,8 +80,13 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
     if (unreported_bytes < kProgressReportBytes) return;
     ticket.CompleteBytes(std::exchange(unreported_bytes, 0), context_.loop.GetTime());
   };
+  Duration sampled_scan_time{0};
+  int64_t sample_count = 0;
+  int64_t delivered_count = 0;
   const auto on_read = [&](size_t read, const absl::StatusOr<std::string_view>& data,
                            std::string_view next_data) {
+    const bool is_sampled = ++delivered_count % kScanTimeSampleInterval == 0;
+    const TimePoint scan_start_time = is_sampled ? Clock::now() : TimePoint();
     const auto [id, index, is_hot] = reads[read];
     if (!data.ok() || !VerifyList(version.codec(), version.list_set_id(), id, *data).ok()) {
       context_.counters.RecordEvent(Event::kDamagedList);
@@ -88,17 +96,24 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
     }
     deliver_list(index, *data, next_data);
     if (is_hot) cache_->Offer(MakeCacheKey(version, id), *data, start_time);
+    if (!is_sampled) return;
+    sampled_scan_time += Clock::now() - scan_start_time;
+    ++sample_count;
   };
   Signal batch_finished(context_.loop);
   absl::Status status;
   const auto on_done = [&](absl::Status batch_status, const ReadCost& cost) {
     status = std::move(batch_status);
     result.cost = cost;
+    const TimePoint scan_start_time = Clock::now();
     for (size_t i = 0; status.ok() && i < cached_lists.size(); ++i) {
       const auto& [index, list] = cached_lists[i];
       const bool is_last = i + 1 == cached_lists.size();
       deliver_list(index, *list, is_last ? std::string_view() : *cached_lists[i + 1].second);
     }
+    result.cost.scan_time =
+        Clock::now() - scan_start_time +
+        sampled_scan_time * delivered_count / std::max<int64_t>(sample_count, 1);
     if (unreported_bytes > 0) ticket.CompleteBytes(unreported_bytes, context_.loop.GetTime());
     batch_finished.Notify();
   };

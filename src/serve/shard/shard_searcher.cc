@@ -79,7 +79,7 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
       scanners[i]->Scan(list, std::exchange(next_data, {}));
     }
   };
-  CO_ASSIGN_OR_RETURN(const ListLoader::ReadResult read,
+  CO_ASSIGN_OR_RETURN(ListLoader::ReadResult read,
                       co_await lists_.ReadLists(scope, lists.ids(), ticket, scan_list));
   if (!read.missing_ids.empty()) {
     const auto scan_fetched_list = [&](size_t index, std::string_view list, std::string_view) {
@@ -92,9 +92,11 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
   for (size_t i = 0; i < tasks.size(); ++i) {
     ShardTask& task = *tasks[i];
     const auto select_results = [&](ShardTask& output) {
-      const TimePoint start_time = task.NeedsStatistics() ? Clock::now() : TimePoint();
+      const TimePoint start_time = Clock::now();
       scanners[i]->Finish(task, output);
-      if (task.NeedsStatistics()) selection_time += Clock::now() - start_time;
+      const Duration duration = Clock::now() - start_time;
+      if (task.NeedsStatistics()) selection_time += duration;
+      read.cost.scan_time += duration;
     };
     if (IsLongTask(task)) {
       // A hedge may write the output of `task` meanwhile.

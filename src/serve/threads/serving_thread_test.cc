@@ -364,6 +364,27 @@ TEST_F(QueryPathTest, OtherShardsChooseTheirListsByTheThresholdOfTheHome) {
   EXPECT_GT(remote_query_count, 30);
 }
 
+TEST_F(QueryPathTest, PhaseTimesDivideTheTimeOfAQuery) {
+  StartNodes();
+  std::vector<uint64_t> total_times_us(v1::SearchPhase_ARRAYSIZE);
+  for (size_t row = 0; row < 100; ++row) {
+    const TimePoint start_time = Clock::now();
+    const v1::SearchCost cost = Search(MakeRequest(row, 100)).value().cost();
+    Duration unassigned_time = Clock::now() - start_time;
+    ASSERT_EQ(cost.phase_times_us_size(), v1::SearchPhase_ARRAYSIZE);
+    for (int phase = 0; phase < cost.phase_times_us_size(); ++phase) {
+      total_times_us[phase] += cost.phase_times_us(phase);
+      unassigned_time -= std::chrono::microseconds(cost.phase_times_us(phase));
+    }
+    EXPECT_GE(unassigned_time, Duration::zero());
+  }
+  for (const int phase : {v1::SEARCH_PHASE_ROUTING, v1::SEARCH_PHASE_SCAN,
+                          v1::SEARCH_PHASE_THREAD_BUSY, v1::SEARCH_PHASE_MERGE}) {
+    EXPECT_GT(total_times_us[phase], 0) << phase;
+  }
+  EXPECT_EQ(total_times_us[v1::SEARCH_PHASE_WRITTEN_ROWS], 0);
+}
+
 TEST_F(QueryPathTest, CoordinatesAQueryItselfIfTheReplicasOfItsHomeAreBehind) {
   StartNodes();
   ServingView view = MakeView(0);

@@ -46,6 +46,8 @@ struct DriveReaderOptions {
 struct ReadCost {
   uint32_t read_count = 0;
   uint64_t byte_count = 0;
+  // The time to process the data. The reader leaves it to its caller.
+  Duration scan_time{0};
 };
 
 struct ReadBatch {
