@@ -26,6 +26,13 @@ class Request:
     # Infinite for a refusal.
     latency_ms: float
     list_count: int
+    query_index: int
+    k: int
+    attempt_count: int
+    # The generator's `send_delay`, and each SearchPhase. This and `error` are empty if the log
+    # lacks their columns.
+    phase_times_ms: dict[str, float]
+    error: str
 
 
 @dataclass
@@ -85,6 +92,15 @@ def run_bench(options: argparse.Namespace, arguments: Sequence[object]) -> Itera
                 row["status"],
                 float(row["latency_ms"]) if row["status"] == "OK" else math.inf,
                 int(row["lists"]),
+                int(row["query_index"]),
+                int(row["k"]),
+                int(row["attempts"]),
+                {
+                    name.removesuffix("_us"): int(value) / 1e3
+                    for name, value in row.items()
+                    if name.endswith("_us") and name != "offset_us"
+                },
+                row.get("error", ""),
             )
             for row in csv.DictReader(request_log)
         ]

@@ -12,6 +12,7 @@ import os
 import random
 import shlex
 import signal
+import statistics
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -22,8 +23,9 @@ from typing import Any
 
 from benchmarks.node_faults import pause_processes, stall_processes
 from benchmarks.overload import draw_second, find_recovery_seconds
-from benchmarks.request_log import BenchRun, run_bench, summarize_requests
+from benchmarks.request_log import BenchRun, Request, run_bench, summarize_requests
 from benchmarks.run_benchmark import INDEX, K_RANGE, find_split, run_flashvec
+from benchmarks.time_breakdown import count_miss_causes, measure_cpu_shares, summarize_phases
 
 TIMEOUT_MS = 20
 OTHER_INDEX = "other"
@@ -35,6 +37,10 @@ ADAPTATION_SECONDS = 0.25
 HOT_PERIOD_SECONDS = 3
 # With the default of 8, the busiest nodes collect the queries and the others are partly idle.
 CLOSED_LOOP_QUERIES_PER_NODE = 64
+# Missed requests are repeated one at a time, with a timeout that still is interactive.
+MAX_REPEATED_MISS_COUNT = 100
+REPETITION_INTERVAL_US = 25_000
+REPETITION_TIMEOUT_MS = 250
 
 
 def select_fields(report: dict[str, Any], *keys: str) -> dict[str, float]:
@@ -63,7 +69,7 @@ class Experiment:
     def build_index(self, *arguments: object, k_range: str = K_RANGE) -> int:
         """Returns the new version."""
         build = self.run_command(
-            "build", INDEX, "--metric", self.options.metric, "--k-range", k_range,
+            "build", self.options.index, "--metric", self.options.metric, "--k-range", k_range,
             "--input", find_split(self.options.dataset, "base"),
             "--queries", find_split(self.options.dataset, "learn"),
             *shlex.split(self.options.build_arguments), *arguments,
@@ -131,16 +137,69 @@ class Experiment:
         print(json.dumps({"measurement": name, **fields, **result}), flush=True)
 
     def get_closed_loop_arguments(self) -> list[object]:
-        return ["--saturate", "--concurrency", CLOSED_LOOP_QUERIES_PER_NODE * self.options.nodes]
+        return ["--saturate", "--concurrency", self.options.concurrency]
 
-    def measure_saturation(self, name: str, *arguments: object) -> None:
-        self.print_result(name, self.run_load(*self.get_closed_loop_arguments(), *arguments))
+    def measure_saturation(self, name: str, *arguments: object) -> float:
+        run = self.run_load(*self.get_closed_loop_arguments(), *arguments)
+        costs = {key: run.report[key] for key in ("bytes_read_per_query", "recall_p01")}
+        self.print_result(name, run, **costs)
+        return float(run.report["answered_qps"])
+
+    @cached_property
+    def saturation_rate(self) -> float:
+        return self.measure_saturation("saturation")
+
+    def repeat_misses(self, misses: Sequence[Request]) -> dict[str, float]:
+        """Returns the size and the latency of a sample of `misses` on the idle cluster."""
+        sample = random.Random(0).sample(misses, min(len(misses), MAX_REPEATED_MISS_COUNT))
+        if not sample:
+            return {}
+        options = argparse.Namespace(**{**vars(self.options), "timeout_ms": REPETITION_TIMEOUT_MS})
+        with tempfile.NamedTemporaryFile("w", suffix=".csv") as trace:
+            trace.write("offset_us,query_index,k\n")
+            for i, miss in enumerate(sample):
+                trace.write(f"{i * REPETITION_INTERVAL_US},{miss.query_index},{miss.k}\n")
+            trace.flush()
+            with run_bench(options, ["--trace", trace.name, "--recall-queries", 0]) as run:
+                pass
+        latencies = [request.latency_ms for request in run.requests]
+        return {
+            "median_lists": statistics.median(request.list_count for request in run.requests),
+            "median_ms": statistics.median_low(latencies),
+            "late_share": round(statistics.fmean(each > TIMEOUT_MS for each in latencies), 2),
+        }
+
+    def measure_fixed_rate(self, rate: float) -> None:
+        """Reports one trial with its phases and misses, and its control."""
+        options, pids = self.options, self.list_node_pids()
+        arguments = ("--rate", rate, "--warmup-s", LEAD_SECONDS)
+        with self.start_load(*arguments, duration_s=options.goodput_duration_s) as run:
+            time.sleep(LEAD_SECONDS)
+            cpu_shares = measure_cpu_shares(pids, options.goodput_duration_s)
+        control = self.run_load(*arguments, "--control", duration_s=options.control_duration_s)
+        control_summary = summarize_requests(control.requests, TIMEOUT_MS)
+        misses = [request for request in run.requests if request.latency_ms > TIMEOUT_MS]
+        self.print_result(
+            "fixed_rate",
+            run,
+            offered_qps=round(rate),
+            latency_p50_ms=round(run.report["latency_p50_ms"], 2),
+            bytes_read_per_query=round(run.report["bytes_read_per_query"]),
+            cpu_shares=cpu_shares,
+            phases=summarize_phases(run.requests),
+            miss_causes=count_miss_causes(misses),
+            misses_alone=self.repeat_misses(misses),
+            control={
+                key: control_summary[key] for key in ("requests", "missed", "latency_mean_ms")
+            },
+        )
 
     def measure_goodput(self, prefix: str = "") -> float:
         self.measure_saturation(f"{prefix}saturation")
         report = self.run_command(
-            "bench", INDEX, "--queries", self.options.queries, "--threads", self.options.threads,
-            "--find-goodput", "--concurrency", CLOSED_LOOP_QUERIES_PER_NODE * self.options.nodes,
+            "bench", self.options.index, "--queries", self.options.queries,
+            "--threads", self.options.threads,
+            "--find-goodput", "--concurrency", self.options.concurrency,
             *self.get_load_arguments(self.options.goodput_duration_s),
         )  # fmt: skip
         fields = select_fields(report, "goodput_qps", "latency_mean_ms", "bytes_read_per_query")
@@ -185,13 +244,25 @@ class Experiment:
     @contextmanager
     def publish_version(self, version: int) -> Iterator[None]:
         # The versions of run_publication differ in their range of k.
-        self.run_command("publish", INDEX, version, "--allow-schema-change")
+        self.run_command("publish", self.options.index, version, "--allow-schema-change")
         yield
 
 
 def run_goodput(experiment: Experiment) -> None:
     if experiment.goodput == 0:
         raise SystemExit("error: the cluster holds the service level at no rate")
+
+
+def run_cost(experiment: Experiment) -> None:
+    """Without skew, few reads are shared and every scored query is sent."""
+    experiment.measure_saturation("cost", "--zipf", 0)
+
+
+def run_fixed_rates(experiment: Experiment) -> None:
+    options = experiment.options
+    saturation_rate = experiment.saturation_rate
+    for share in options.rate_shares:
+        experiment.measure_fixed_rate(share * (options.goodput or saturation_rate))
 
 
 def run_stalls(experiment: Experiment) -> None:
@@ -207,7 +278,8 @@ def run_degraded_goodput(experiment: Experiment) -> None:
 
 def run_kills(experiment: Experiment) -> None:
     for pid in experiment.choose_faulty_pids():
-        experiment.measure_fault("kill", experiment.kill_node(pid))
+        adaptation_s = experiment.options.kill_adaptation_s
+        experiment.measure_fault("kill", experiment.kill_node(pid), adaptation_s=adaptation_s)
 
 
 def run_pauses(experiment: Experiment) -> None:
@@ -225,13 +297,13 @@ def run_zone_loss(experiment: Experiment) -> None:
 
 def run_publication(experiment: Experiment) -> None:
     """The first trial loads a new version in full. The others switch between it and the old one."""
-    versions = experiment.run_command("versions", INDEX)["versions"]
+    versions = experiment.run_command("versions", experiment.options.index)["versions"]
     (old_version,) = (entry["version"] for entry in versions if entry["state"] == "serving")
     # With the same k range, the lists would be identical, and the nodes would load nothing.
     new_version = experiment.build_index("--no-publish", k_range="999:3000")
     rate = experiment.steady_rate
     with experiment.start_load("--rate", rate, duration_s=experiment.options.publication_s) as run:
-        experiment.run_command("publish", INDEX, new_version)
+        experiment.run_command("publish", experiment.options.index, new_version)
         switch_s = time.time() - run.start_time
     if switch_s + experiment.duration_s > experiment.options.publication_s:
         raise SystemExit(f"error: the publication took {switch_s:.0f} s; raise --publication-s")
@@ -282,7 +354,7 @@ def run_batch_jobs(experiment: Experiment) -> None:
     job_arguments = [
         *experiment.get_closed_loop_arguments(), "--duration-s", duration_s, "--recall-queries", 0,
     ]  # fmt: skip
-    for index in (INDEX, OTHER_INDEX):
+    for index in (options.index, OTHER_INDEX):
         load = experiment.start_load(
             "--rate", experiment.steady_rate, duration_s=duration_s + 2 * LEAD_SECONDS
         )
@@ -338,6 +410,8 @@ def run_hot_spots(experiment: Experiment) -> None:
 
 
 SCENARIOS: dict[str, Callable[[Experiment], None]] = {
+    "cost": run_cost,
+    "fixed_rates": run_fixed_rates,
     "goodput": run_goodput,
     "overload": run_overload,
     "batch_jobs": run_batch_jobs,
@@ -355,7 +429,8 @@ SCENARIOS: dict[str, Callable[[Experiment], None]] = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dataset", type=Path, help="a directory with base, query and learn files")
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--scenarios", nargs="*", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--index", default=INDEX)
     parser.add_argument("--metric", default="ip")
     parser.add_argument("--binary", default="flashvec")
     parser.add_argument("--nodes", type=int, default=20)
@@ -363,7 +438,24 @@ def parse_arguments() -> argparse.Namespace:
         "--directory", type=Path, required=True, help="of the cluster; a later run reuses its index"
     )
     parser.add_argument("--duration-s", type=float, default=10, help="of each measurement")
-    parser.add_argument("--goodput-duration-s", type=float, default=60, help="of its last trial")
+    parser.add_argument(
+        "--goodput-duration-s",
+        type=float,
+        default=60,
+        help="of its last trial, and of each fixed rate",
+    )
+    parser.add_argument("--control-duration-s", type=float, default=60, help="of each fixed rate")
+    parser.add_argument(
+        "--rate-shares",
+        type=float,
+        nargs="*",
+        default=[0.2, 0.5, 0.7],
+        help="the fixed rates, as shares of --goodput or else of the saturation rate",
+    )
+    parser.add_argument(
+        "--kill-adaptation-s", type=float, default=0, help="not counted after a kill"
+    )
+    parser.add_argument("--seed", type=int, help="two runs with one seed send the same requests")
     parser.add_argument("--publication-s", type=float, default=120, help="of that scenario's load")
     parser.add_argument("--trials", type=int, default=10, help="of kills and of pauses")
     parser.add_argument("--goodput", type=float, default=0, help="queries/s; 0 measures it")
@@ -375,13 +467,17 @@ def parse_arguments() -> argparse.Namespace:
         default=500,
         help="0 for a publication without groundtruth.bin",
     )
+    parser.add_argument(
+        "--concurrency", type=int, help="of closed loops; default: 64 for each node"
+    )
     parser.add_argument("--threads", type=int, default=8, help="of the load generator")
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
     parser.add_argument(
         "--build-arguments", default="--max-excluded-ids 1000", help="appended to `build`"
     )
     options = parser.parse_args()
-    options.index, options.timeout_ms = INDEX, TIMEOUT_MS
+    options.timeout_ms = TIMEOUT_MS
+    options.concurrency = options.concurrency or CLOSED_LOOP_QUERIES_PER_NODE * options.nodes
     options.queries = find_split(options.dataset, "query")
     return options
 
@@ -389,26 +485,32 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> None:
     options = parse_arguments()
     experiment = Experiment(options)
+    seed = random.randrange(2**31) if options.seed is None else options.seed
     config = options.directory / "cluster.toml"
     is_new_cluster = not config.exists()
     cpus = sorted(os.sched_getaffinity(0))
     if len(cpus) <= options.nodes:
         raise SystemExit(f"error: --nodes is {options.nodes}, but there are only {len(cpus)} CPUs")
+    # `cluster up` stores its settings.
+    initial_settings = (
+        *("--node-cpus", ",".join(map(str, cpus[-options.nodes :]))),
+        *("--worker-cpus", ",".join(map(str, cpus))),
+        *("--nodes", options.nodes, "--zones", ZONE_COUNT),
+        # An audit would run on the cores of the nodes.
+        *("--set", "node.queries_per_recall_audit=0"),
+    )
     try:
         experiment.start_cluster(
-            *("--node-cpus", ",".join(map(str, cpus[: options.nodes]))),
-            *("--worker-cpus", ",".join(map(str, cpus))),
-            *("--nodes", options.nodes, "--zones", ZONE_COUNT, "--list-cache-mb", 0),
-            # An audit would run on the cores of the nodes.
-            *("--set", "node.queries_per_recall_audit=0"),
-            *shlex.split(options.cluster_arguments),
+            *(initial_settings if is_new_cluster else ()),
+            *("--list-cache-mb", 0, *shlex.split(options.cluster_arguments)),
         )
         if is_new_cluster:
             experiment.build_index()
         # The load generators inherit it.
-        os.sched_setaffinity(0, cpus[options.nodes :])
+        os.sched_setaffinity(0, cpus[: -options.nodes])
         for name, run_scenario in SCENARIOS.items():
             if name in options.scenarios:
+                random.seed(f"{seed} {name}")
                 run_scenario(experiment)
     finally:
         if config.exists():
