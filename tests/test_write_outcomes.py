@@ -81,3 +81,14 @@ def test_denial_that_is_repeated_after_a_drop_is_refused(start_cluster):
     admin.drop_index("items", request_id="drop")
     for _ in range(2):
         assert admin.deny_ids("items", [7], request_id="new takedown").denied_id_count == 1
+
+
+def test_write_that_is_repeated_after_a_drop_is_refused(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1)
+    build_index(cluster)
+    cluster.run("delete", "items", 7, request_id="call-1")
+    cluster.run("drop", "items")
+    build_index(cluster)
+    assert "was dropped" in cluster.run_failing("delete", "items", 7, request_id="call-1")
+    cluster.run("delete", "items", 8, request_id="call-1")
+    assert cluster.connect().get("items", [7, 8], timeout=60).found.tolist() == [True, False]

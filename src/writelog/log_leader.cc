@@ -49,6 +49,19 @@ bool MayContinueLog(const pb::IndexRecord& index, const LogEnd& end) {
           std::all_of(index.tags().begin(), index.tags().end(), has_lost_writes));
 }
 
+// The revision up to which builds from files have given every served version its writes.
+uint64_t FindReplacedRevision(const pb::IndexRecord& index) {
+  std::optional<uint64_t> revision;
+  for (const auto& [model_tag, tag] : index.tags()) {
+    auto version = index.versions().find(tag.current_version());
+    if (version == index.versions().end()) continue;
+    const auto input = index.versions().find(version->second.summary().input_version());
+    if (input != index.versions().end()) version = input;
+    revision = std::min(revision.value_or(UINT64_MAX), version->second.summary().base_revision());
+  }
+  return revision.value_or(0);
+}
+
 // The lowest revision after which a version or a build may read the log.
 uint64_t FindFirstNeededRevision(const pb::IndexRecord& index, uint64_t start_revision) {
   uint64_t revision = start_revision;
@@ -457,7 +470,9 @@ std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log, Batch& ba
   const std::string& index = log.stored.index();
   std::vector<absl::StatusOr<uint64_t>> results(
       batch.calls.size(), absl::NotFoundError(absl::StrCat("index ", index, " was dropped")));
-  const uint64_t dropped_version = catalog_->GetIndexRecord(index)->last_dropped_version();
+  const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
+  const uint64_t dropped_version = record->last_dropped_version();
+  log.writer->SetReplacedRevision(FindReplacedRevision(*record));
   std::vector<pb::AppendRequest> requests;
   std::vector<size_t> positions;
   for (size_t i = 0; i < batch.calls.size(); ++i) {

@@ -50,6 +50,10 @@ absl::Status LogWriter::RefreshHead() {
 absl::Status LogWriter::CommitAtHead(absl::FunctionRef<absl::Status()> commit) {
   if (!has_checked_store_) RETURN_IF_ERROR(log_.CheckConditionalWrites());
   has_checked_store_ = true;
+  if (is_loaded_) {
+    ASSIGN_OR_RETURN(const bool is_restored, history_.IsSkippedSegmentRestored(log_));
+    is_loaded_ = !is_restored;
+  }
   for (int attempt = 0; attempt < kMaxCommitAttempts; ++attempt) {
     if (!is_loaded_ || attempt > 0) RETURN_IF_ERROR(RefreshHead());
     if (absl::Status status = commit(); !absl::IsAlreadyExists(status)) return status;
@@ -76,7 +80,7 @@ absl::Status LogWriter::CommitCalls(std::span<pb::AppendRequest> calls, const ab
   history_.EraseExpiredEntries(unix_seconds);
   const auto admit_call = [&](const pb::AppendRequest& call) -> absl::Status {
     if (history_.FindEntry(call.id_hash()) != nullptr) return absl::OkStatus();
-    RETURN_IF_ERROR(history_.AdmitCall(call));
+    RETURN_IF_ERROR(history_.AdmitCall(call, replaced_revision_));
     return call.is_lookup() ? absl::NotFoundError("no write has this request_id") : refusal;
   };
   // A refusal states that the call has no effect, but an earlier attempt may have committed it.
@@ -145,7 +149,10 @@ absl::Status LogWriter::DiscardRecords(uint64_t restart_revision) {
   is_loaded_ = false;
   const LogPosition start =
       status.ok() ? head_ : LogPosition{std::max(restart_revision, head_.revision + 1)};
-  RETURN_IF_ERROR(log_.CreateStartMarker(CreateSegmentAfter(start, term_)));
+  pb::LogSegment marker = CreateSegmentAfter(start, term_);
+  history_.MarkEntriesAsDropped();
+  history_.StoreEntries({}, marker);
+  RETURN_IF_ERROR(log_.CreateStartMarker(marker));
   return RefreshHead();
 }
 

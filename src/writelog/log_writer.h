@@ -40,11 +40,15 @@ class LogWriter {
   std::vector<absl::StatusOr<uint64_t>> AppendCalls(std::span<pb::AppendRequest> calls,
                                                     const absl::Status& refusal = {});
 
+  // An export has replaced the writes up to `revision`, so their lost segments refuse no call.
+  void SetReplacedRevision(uint64_t revision) { replaced_revision_ = revision; }
+
   // Commits a record without rows if the head is below `revision`.
   absl::Status AdvanceRevision(uint64_t revision);
 
-  // Makes the log empty and forgets its calls. No commit that has already started can succeed
-  // afterwards. A damaged log restarts at `restart_revision`, which is above all that it has had.
+  // Makes the log empty, after which a repetition of one of its calls is refused. No commit that
+  // has already started can succeed afterwards. A damaged log restarts at `restart_revision`, which
+  // is above all that it has had.
   absl::Status DiscardRecords(uint64_t restart_revision);
 
   // Returns the segment that ends at the head if this writer has committed it since the previous
@@ -63,6 +67,7 @@ class LogWriter {
   const uint64_t term_;
   const std::function<int64_t()> get_unix_seconds_;
   LogPosition head_;
+  uint64_t replaced_revision_ = 0;
   uint64_t commit_attempt_count_ = 0;
   // Whether `history_` is that of `head_`.
   bool is_loaded_ = false;

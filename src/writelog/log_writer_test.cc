@@ -25,6 +25,13 @@ absl::StatusOr<uint64_t> AppendId(LogWriter& writer, uint64_t id) {
   return writer.AppendCalls({&call, 1}).front();
 }
 
+// The request id states the current time.
+absl::StatusOr<uint64_t> AppendWithGeneratedId(LogWriter& writer, uint64_t id) {
+  pb::AppendRequest call = CreateDeleteCall(id, id);
+  call.set_id_unix_seconds(GetUnixSeconds());
+  return writer.AppendCalls({&call, 1}).front();
+}
+
 // Writes one segment for each id from 1 to `last_id`.
 void CreateLogOfIds(ObjectStore& store, uint64_t last_id) {
   ASSERT_OK(StoredLog(store, "items").CreateLog());
@@ -152,7 +159,7 @@ TEST_F(LogWriterTest, DetectsEveryDamagedByte) {
 
 TEST_F(LogWriterTest, ADamagedSegmentFailsOnlyItsReadersUntilItIsTrimmed) {
   FlipBit(4, kSegmentHeaderBytes);
-  EXPECT_EQ(AppendId(writer_, 7).value(), 7);
+  EXPECT_EQ(AppendWithGeneratedId(writer_, 7).value(), 7);
   EXPECT_THAT(ReadIds(store_, 0, 7), IsError(StatusCode::kDataLoss, GetKey(4)));
   ASSERT_OK(TrimLog(log_, 6));
   EXPECT_THAT(ReadIds(store_, 6, 7).value(), ElementsAre(7));
@@ -160,14 +167,29 @@ TEST_F(LogWriterTest, ADamagedSegmentFailsOnlyItsReadersUntilItIsTrimmed) {
   for (const uint64_t id : {1, 2, 3, 5, 6, 7, 8}) EXPECT_EQ(AppendId(next_writer, id).value(), id);
 }
 
-TEST_F(LogWriterTest, DiscardingForgetsRequestsAndFencesEarlierLeaders) {
+TEST_F(LogWriterTest, DiscardingRefusesRepetitionsAndFencesEarlierLeaders) {
   LogWriter deposed_writer(log_, 1);
   ASSERT_OK(deposed_writer.RefreshHead());
   ASSERT_OK(writer_.DiscardRecords(1000));
   ASSERT_OK(TrimLog(log_, 0));
   EXPECT_THAT(AppendId(deposed_writer, 9), IsError(StatusCode::kUnavailable, "later term"));
   EXPECT_THAT(ReadLogRange(store_, "items").value(), FieldsAre(7, 7));
-  EXPECT_EQ(AppendId(writer_, 1).value(), 8);
+  EXPECT_THAT(AppendId(writer_, 1), IsError(StatusCode::kFailedPrecondition, "was dropped"));
+  EXPECT_EQ(AppendId(writer_, 9).value(), 8);
+  LogWriter next_writer(log_, 3);
+  EXPECT_THAT(AppendId(next_writer, 1), IsError(StatusCode::kFailedPrecondition, "was dropped"));
+}
+
+TEST_F(LogWriterTest, RequestOfATemporarilyDamagedSegmentAppliesOnce) {
+  FlipBit(6, kSegmentHeaderBytes);
+  LogWriter damaged_writer(log_, 3);
+  EXPECT_THAT(AppendId(damaged_writer, 6), IsError(StatusCode::kFailedPrecondition, "repair-log"));
+  // The segment of revision 8 would otherwise have the entries of all earlier revisions.
+  for (const uint64_t id : {7, 8}) EXPECT_EQ(AppendWithGeneratedId(damaged_writer, id).value(), id);
+  FlipBit(6, kSegmentHeaderBytes);
+  EXPECT_EQ(AppendId(damaged_writer, 6).value(), 6);
+  LogWriter next_writer(log_, 4);
+  EXPECT_EQ(AppendId(next_writer, 6).value(), 6);
 }
 
 TEST_F(LogWriterTest, DiscardingRestartsADamagedLog) {

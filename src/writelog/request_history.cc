@@ -14,6 +14,8 @@ namespace {
 
 // The content hash of an entry that retracts the earlier ones with its id.
 constexpr uint64_t kRetractionHash = UINT64_MAX;
+// The encoding hash of an entry whose call a drop has undone.
+constexpr uint64_t kDroppedHash = UINT64_MAX;
 
 // Returns the segment that contains `revision`, or the start marker if that is trimmed. In place of
 // a lost object it returns the last intact one before it, so that only the lost calls are
@@ -30,6 +32,11 @@ absl::StatusOr<Segment> ReadCoveringSegment(const StoredLog& log, uint64_t revis
   }
   absl::StatusOr<Segment> marker = log.ReadStartMarker();
   return absl::IsDataLoss(marker.status()) ? Segment() : marker;
+}
+
+// `segment` is the result of ReadCoveringSegment. No repair restores the ids of a damaged marker.
+bool PrecedesLostSegment(const Segment& segment, uint64_t revision) {
+  return segment.end != LogPosition() && segment.end.revision < revision;
 }
 
 RequestEntry ReadEntry(const pb::RequestEntries& requests, int index) {
@@ -55,9 +62,16 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
   entries_.clear();
   entries_by_id_.clear();
   forgotten_unix_seconds_ = 0;
+  skipped_revisions_.clear();
   uint64_t term = 0;
+  bool precedes_gap = false;
   do {
     ASSIGN_OR_RETURN(const Segment segment, ReadCoveringSegment(log, revision));
+    // A log that continues with a gap has given up its lost end.
+    if (PrecedesLostSegment(segment, revision) && !precedes_gap) {
+      skipped_revisions_.push_back(revision);
+    }
+    precedes_gap = segment.message.is_gap();
     term = std::max(term, segment.message.term());
     const pb::RequestEntries& requests = segment.message.requests();
     forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, requests.forgotten_unix_seconds());
@@ -75,14 +89,38 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
   return term;
 }
 
+absl::StatusOr<bool> RequestHistory::IsSkippedSegmentRestored(const StoredLog& log) const {
+  for (const uint64_t revision : skipped_revisions_) {
+    ASSIGN_OR_RETURN(const Segment segment, ReadCoveringSegment(log, revision));
+    if (!PrecedesLostSegment(segment, revision)) return true;
+  }
+  return false;
+}
+
 const RequestEntry* RequestHistory::FindEntry(uint64_t id_hash) const {
   const auto entry = entries_by_id_.find(id_hash);
-  if (entry == entries_by_id_.end()) return nullptr;
+  if (entry == entries_by_id_.end() || entry->second->encoding_hash == kDroppedHash) return nullptr;
   return entry->second->content_hash == kRetractionHash ? nullptr : entry->second;
 }
 
-absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call) const {
+absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call,
+                                       uint64_t replaced_revision) const {
   RETURN_IF_ERROR(CheckRequestIdAge(call.id_unix_seconds(), forgotten_unix_seconds_));
+  if (const auto entry = entries_by_id_.find(call.id_hash());
+      entry != entries_by_id_.end() && entry->second->HasContentsOf(call)) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "a write with this request_id took effect at revision %d, before index %s was dropped; use "
+        "a new request_id to write to the new index",
+        entry->second->revision, call.index()));
+  }
+  if (HasSkippedSegments() && skipped_revisions_.front() > replaced_revision &&
+      call.id_unix_seconds() == 0) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "this request_id may be that of a write up to revision %d, whose object in the write log "
+        "is missing or damaged; restore the object, give up its writes with `flashvec repair-log "
+        "%s`, or omit request_id if the call is no repetition",
+        skipped_revisions_.front(), call.index()));
+  }
   if (entries_.size() < kMaxRequestHistorySize) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "index %s has had %d write calls in %d s, which is the limit; send more rows in each call",
@@ -100,6 +138,10 @@ void RequestHistory::EraseExpiredEntries(int64_t unix_seconds) {
     if (entries_by_id_.at(oldest.id_hash) == &oldest) entries_by_id_.erase(oldest.id_hash);
     entries_.pop_front();
   }
+}
+
+void RequestHistory::MarkEntriesAsDropped() {
+  for (RequestEntry& entry : entries_) entry.encoding_hash = kDroppedHash;
 }
 
 std::vector<RequestEntry> RequestHistory::CreateRetractions(
@@ -120,7 +162,10 @@ void RequestHistory::StoreEntries(std::span<const RequestEntry> new_entries,
     // The revision of the segment that has the most trailing zero bits.
     const uint64_t aligned = last & ~(std::bit_floor(last ^ segment.previous_revision()) - 1);
     const uint64_t span = std::min<uint64_t>(aligned & -aligned, kMinRequestHistorySize);
-    segment.set_requests_after_revision(std::min(aligned - span, segment.previous_revision()));
+    // A later leader must look for the skipped calls in their own segments.
+    const uint64_t skipped_revision = HasSkippedSegments() ? skipped_revisions_.front() : 0;
+    segment.set_requests_after_revision(
+        std::min(std::max(aligned - span, skipped_revision), segment.previous_revision()));
   }
   pb::RequestEntries& requests = *segment.mutable_requests();
   requests.set_forgotten_unix_seconds(forgotten_unix_seconds_);

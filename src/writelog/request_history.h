@@ -45,17 +45,25 @@ class RequestHistory {
   RequestHistory(const RequestHistory&) = delete;
 
   // Replaces the entries with the calls up to `revision`, which is the end of a segment, and
-  // returns that segment's term. After an error, the latest of those calls may be present.
+  // returns that segment's term. After an error, the latest of those calls may be present. Skips
+  // the calls of missing and damaged segments.
   absl::StatusOr<uint64_t> LoadEntries(const StoredLog& log, uint64_t revision,
                                        int64_t unix_seconds);
 
-  // Returns null for an unknown id.
+  bool HasSkippedSegments() const { return !skipped_revisions_.empty(); }
+  // Whether LoadEntries would now read one of them, or no longer needs it.
+  absl::StatusOr<bool> IsSkippedSegmentRestored(const StoredLog& log) const;
+
+  // Returns null for an id that is unknown, or was last used before a drop.
   const RequestEntry* FindEntry(uint64_t id_hash) const;
-  // For a call with an unknown id. Returns FAILED_PRECONDITION if that id may have been forgotten,
-  // and RESOURCE_EXHAUSTED if it cannot be remembered.
-  absl::Status AdmitCall(const pb::AppendRequest& call) const;
+  // For such an id. Returns FAILED_PRECONDITION if `call` may repeat one that is forgotten or
+  // skipped, or repeats one from before a drop, and RESOURCE_EXHAUSTED if it cannot be remembered.
+  // The skipped calls up to `replaced_revision` are given up.
+  absl::Status AdmitCall(const pb::AppendRequest& call, uint64_t replaced_revision = 0) const;
   void AddEntry(const RequestEntry& entry);
   void EraseExpiredEntries(int64_t unix_seconds);
+  // Records that a drop of the index has undone all calls.
+  void MarkEntriesAsDropped();
 
   // Returns entries with `revision` that make the ids of the lost calls unknown again, although
   // intact segments have copies of their entries.
@@ -71,6 +79,8 @@ class RequestHistory {
   absl::flat_hash_map<uint64_t, const RequestEntry*> entries_by_id_;
   // The latest time of an erased entry.
   int64_t forgotten_unix_seconds_ = 0;
+  // The last revision of each range of skipped calls, descending.
+  std::vector<uint64_t> skipped_revisions_;
 };
 
 }  // namespace flashvec

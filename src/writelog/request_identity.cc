@@ -15,7 +15,9 @@ pb::AppendRequest CreateLookupRequest(pb::WriteKind kind, const v1::WriteRequest
   lookup.set_is_lookup(true);
   lookup.set_index(request.index());
   lookup.set_id_hash(HashBytes(request.request_id()));
-  lookup.set_id_unix_seconds(ParseRequestIdTime(request.request_id()));
+  // A call without an id repeats no earlier one.
+  lookup.set_id_unix_seconds(
+      request.request_id().empty() ? INT64_MAX : ParseRequestIdTime(request.request_id()));
   lookup.set_encoding_hash(CombineHashes(hash, request.dimension()));
   return lookup;
 }
