@@ -225,14 +225,38 @@ def test_interrupted_command_reports_the_written_rows_and_continues(cluster, ind
     process = cluster.spawn("delete", index, ids=tmp_path / "ids.npy")
     assert "Wrote 10000 of" in process.stderr.readline()
     process.send_signal(signal.SIGINT)
-    row_count = json.load(process.stdout)["written_row_count"]
+    report = json.load(process.stdout)
+    row_count, checksum = report["written_row_count"], report["written_rows_checksum"]
     assert process.wait() == 1
-    assert f"--skip-rows {row_count} " in process.stderr.read()
+    assert f"--skip-rows {row_count} --skipped-rows-checksum {checksum} " in process.stderr.read()
     assert list_current_ids(cluster, index) == list(range(row_count // 10_000, ROW_COUNT))
 
-    report = cluster.run_json("delete", index, ids=tmp_path / "ids.npy", skip_rows=row_count)
+    options = {"ids": tmp_path / "ids.npy", "skip_rows": row_count}
+    assert "--skipped-rows-checksum" in cluster.run_failing("delete", index, **options)
+    options["skipped_rows_checksum"] = checksum
+    # The command would skip the last row of the index, which no call has deleted.
+    np.save(tmp_path / "ids.npy", np.concatenate([[ROW_COUNT - 1], ids[1:]]))
+    assert "do not match" in cluster.run_failing("delete", index, **options)
+    np.save(tmp_path / "ids.npy", ids)
+    report = cluster.run_json("delete", index, **options)
     assert report["call_count"] == call_count - row_count // 10_000
     assert list_current_ids(cluster, index) == list(range(call_count, ROW_COUNT))
+
+
+@pytest.mark.parametrize("column", ["embedding", "price"])
+def test_continuation_is_refused_if_a_skipped_value_has_changed(cluster, tmp_path, column):
+    index, path = f"continued_{column}", tmp_path / "rows.parquet"
+    columns = {"id": range(200), "embedding": list(draw_vectors(200)), "price": list(range(200))}
+    pq.write_table(pa.table(columns), path)
+    cluster.build(index, path, k_range="1:1", attribute_columns="price")
+    pq.write_table(pa.table(columns).slice(0, 100), path)
+    checksum = cluster.run_json("upsert", index, input=path)["written_rows_checksum"]
+    options = {"input": path, "skip_rows": 100, "skipped_rows_checksum": checksum}
+    pq.write_table(pa.table(columns), path)
+    cluster.run("upsert", index, **options)
+    columns[column][99] = columns[column][0]
+    pq.write_table(pa.table(columns), path)
+    assert "do not match" in cluster.run_failing("upsert", index, **options)
 
 
 def test_command_names_the_rows_with_an_unknown_outcome(cluster, index):

@@ -8,12 +8,14 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 
 #include "bench/row_writer.h"
 #include "cli/commands/id_arguments.h"
 #include "cli/commands/input_validation.h"
 #include "cli/commands/write_arguments.h"
 #include "rpc/write_limits.h"
+#include "util/hash.h"
 #include "util/request_id.h"
 #include "util/status_macros.h"
 
@@ -31,6 +33,7 @@ struct WriteArguments {
   std::string request_id;
   double timeout_ms = ToMilliseconds(kDefaultClientWriteTimeout);
   uint64_t skipped_row_count = 0;
+  std::string skipped_rows_checksum;
   WriteInputArguments input;
   // Of a delete, instead of `input`.
   IdArguments ids;
@@ -51,11 +54,15 @@ struct RowInterval {
 struct PendingCall {
   RowInterval rows;
   std::future<WriteResult> result;
+  // Of the input up to `rows.end`.
+  uint64_t checksum = 0;
 };
 
 struct WriteProgress {
   // These first rows are written or were skipped.
   uint64_t row_count = 0;
+  // Of those rows; see AddToChecksum.
+  uint64_t checksum = 0;
   // The failed call, and those that were pending beside it, by outcome.
   std::vector<RowInterval> later_written_rows;
   std::vector<RowInterval> unknown_rows;
@@ -74,6 +81,52 @@ void InstallInterruptHandler() {
   action.sa_handler = [](int) { is_interrupted = true; };
   action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
+}
+
+// The result does not depend on how the rows are divided into batches.
+uint64_t AddToChecksum(const VectorBatch& rows, uint64_t checksum) {
+  for (size_t row = 0; row < rows.ids.size(); ++row) {
+    checksum = CombineHashes(checksum, rows.ids[row]);
+    const std::span<const float> vector = rows.vectors.row(row);
+    checksum =
+        HashBytes({reinterpret_cast<const char*>(vector.data()), vector.size_bytes()}, checksum);
+    if (!rows.attribute_tuples.empty()) checksum = HashBytes(rows.attribute_tuples[row], checksum);
+  }
+  return checksum;
+}
+
+std::string FormatChecksum(uint64_t checksum) { return absl::StrFormat("%016x", checksum); }
+
+// The options with which a command continues after the written rows.
+std::string FormatSkipOptions(const WriteProgress& progress) {
+  std::string options = absl::StrCat("--skip-rows ", progress.row_count);
+  if (progress.row_count == 0) return options;
+  return absl::StrCat(options, " --skipped-rows-checksum ", FormatChecksum(progress.checksum));
+}
+
+// Returns the checksum of the skipped rows, or an error if an earlier command wrote other ones.
+absl::StatusOr<uint64_t> SkipRows(WriteOperation operation, const WriteArguments& arguments,
+                                  const RowSource& source) {
+  uint64_t checksum = HashBytes(absl::StrCat(arguments.index, "/", arguments.model_tag, "/",
+                                             absl::StrJoin(source.attribute_names, ",")),
+                                static_cast<uint64_t>(operation));
+  const uint64_t row_count = arguments.skipped_row_count;
+  if (row_count == 0) return checksum;
+  if (arguments.skipped_rows_checksum.empty()) {
+    return absl::InvalidArgumentError(
+        "--skip-rows needs the --skipped-rows-checksum that the interrupted command printed");
+  }
+  for (uint64_t row = 0; row < row_count;) {
+    ASSIGN_OR_RETURN(const VectorBatch rows,
+                     source.read_rows(std::min(kMaxWriteRowCount, row_count - row)));
+    checksum = AddToChecksum(rows, checksum);
+    row += rows.ids.size();
+  }
+  if (FormatChecksum(checksum) == arguments.skipped_rows_checksum) return checksum;
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the first %d rows do not match --skipped-rows-checksum %s, so the interrupted command had "
+      "other files, columns or arguments; repeat it from the first row, with a new request id",
+      row_count, arguments.skipped_rows_checksum));
 }
 
 PendingCall StartCall(Client& client, WriteOperation operation, const WriteArguments& arguments,
@@ -107,23 +160,21 @@ void FinishCall(PendingCall& call, uint64_t total_row_count, WriteProgress& prog
   progress.revision = std::max(progress.revision, result.revision);
   if (!progress.status.ok()) return progress.later_written_rows.push_back(call.rows);
   progress.row_count = call.rows.end;
+  progress.checksum = call.checksum;
   if (progress.row_count < total_row_count) {
-    std::cerr << absl::StrFormat("Wrote %d of %d rows\n", progress.row_count, total_row_count);
+    std::cerr << absl::StrFormat("Wrote %d of %d rows (%s)\n", progress.row_count, total_row_count,
+                                 FormatSkipOptions(progress));
   }
 }
 
-// The ids of `source` are distinct, so the calls may take effect in any order.
+// The ids of `source` are distinct, so the calls may take effect in any order. `checksum` is the
+// result of SkipRows.
 WriteProgress SendCalls(Client& client, WriteOperation operation, const WriteArguments& arguments,
-                        const RowSource& source) {
+                        const RowSource& source, uint64_t checksum) {
   const uint64_t first_row = arguments.skipped_row_count;
-  WriteProgress progress{.row_count = first_row};
+  WriteProgress progress{.row_count = first_row, .checksum = checksum};
   std::deque<PendingCall> calls;
   absl::Status status;
-  for (uint64_t row = 0; row < first_row && status.ok();) {
-    const auto rows = source.read_rows(std::min(kMaxWriteRowCount, first_row - row));
-    status = rows.status();
-    if (rows.ok()) row += rows->ids.size();
-  }
   // An input without rows makes one call, which returns the current revision.
   for (uint64_t row = first_row; status.ok();) {
     const absl::StatusOr<VectorBatch> rows = source.read_rows(kMaxWriteRowCount);
@@ -134,6 +185,7 @@ WriteProgress SendCalls(Client& client, WriteOperation operation, const WriteArg
     status = is_interrupted ? absl::CancelledError("interrupted") : rows.status();
     if (!status.ok() || !progress.status.ok()) break;
     calls.push_back(StartCall(client, operation, arguments, source, row, *rows));
+    calls.back().checksum = checksum = AddToChecksum(*rows, checksum);
     row = calls.back().rows.end;
     if (row == source.row_count) break;
   }
@@ -160,8 +212,8 @@ std::string DescribeIncompleteWrite(const WriteProgress& progress, uint64_t row_
                          progress.has_input_changed
                              ? "Repeat the command from the first row, with a new request id"
                              : absl::StrFormat("To continue with the same files, repeat the "
-                                               "command with --skip-rows %d --request-id %s",
-                                               progress.row_count, request_id));
+                                               "command with %s --request-id %s",
+                                               FormatSkipOptions(progress), request_id));
 }
 
 Json ConvertIntervals(std::span<const RowInterval> intervals) {
@@ -184,14 +236,16 @@ absl::StatusOr<CommandResult> WriteRows(const ClusterConnection& cluster, WriteO
         absl::StrFormat("--request-id exceeds %d bytes", kMaxRequestIdBytes));
   }
   if (arguments.request_id.empty()) arguments.request_id = GenerateRequestId();
+  ASSIGN_OR_RETURN(const uint64_t checksum, SkipRows(operation, arguments, source));
   ASSIGN_OR_RETURN(const auto client, CreateWriteClient(cluster));
   InstallInterruptHandler();
-  const WriteProgress progress = SendCalls(*client, operation, arguments, source);
+  const WriteProgress progress = SendCalls(*client, operation, arguments, source, checksum);
   const absl::Status& status = progress.status;
   CommandResult result{
       .json = {{"revision", progress.revision},
                {"row_count", source.row_count},
                {"written_row_count", progress.row_count},
+               {"written_rows_checksum", FormatChecksum(progress.checksum)},
                {"later_written_rows", ConvertIntervals(progress.later_written_rows)},
                {"unknown_rows", ConvertIntervals(progress.unknown_rows)},
                {"call_count", progress.call_count},
@@ -265,6 +319,8 @@ void AddCallOptions(CLI::App& command, WriteArguments& arguments) {
       ->check(MakeRangeValidator(0.001, 3.6e6));
   command.add_option("--skip-rows", arguments.skipped_row_count,
                      "Continue after the rows that an interrupted command wrote");
+  command.add_option("--skipped-rows-checksum", arguments.skipped_rows_checksum,
+                     "With --skip-rows: the checksum that the interrupted command printed");
 }
 
 }  // namespace
