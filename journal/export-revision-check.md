@@ -13,28 +13,41 @@ changes prices and embeddings by itself, and removes rows without a `delete`. Th
 | Any difference from a written value | Refuses every export with newer prices or embeddings |
 | Only a deleted id that is present, or an upserted one that is absent | Misses an index that has only updates |
 | Those, or a value that the id had before the write; anything else is present | Used at first. One unchanged attribute outweighed a new vector, and unchanged upserts outvoted lost deletes |
-| **Present if the row has a value that the write changed; otherwise missing if it has an earlier state; otherwise not counted** | Chosen. Earlier states come from the log, the served version and its predecessor, which for a new tag are those of the newest served one. Floats are compared as float32, and a null of an upsert is ignored |
+| For the last write of an id: present if the row has a value that it changed, otherwise missing if it has an earlier state | Used next. An update hid the lost insert before it, and a repeated value could be missing but never present |
+| **For each field of a row, every revision at which it began or ceased to agree with the export** | Chosen. A row speaks for an earlier revision if more of its fields agreed then than at the stated one, and against it if fewer |
+
+The fields are the existence, the vector and each attribute. Their first states come from a version with the rows of the served one,
+the last served one, or for a new tag the newest served one. Floats are compared as float32, and a null of an upsert is ignored. A write after
+the revision excludes only the fields that it sets.
 
 | Decision | Outcome |
 | --- | --- |
 | Any one missing write | One row that the source has removed refuses the daily build |
 | Most of the whole sample | Misses a revision that is only a few calls too high |
 | Most of the sampled writes from some call on | Used at first, since too high a revision loses a suffix of the log. The last write alone is such a suffix, so a source that undoes a fraction p of the writes failed p of its builds |
-| **That, by an excess k of at least 2 with (missing / present)^k at most 0.001 among the writes before the suffix** | Chosen. This is the probability that a random walk with the source's own rate ever reaches k |
+| That, by an excess k of at least 2 with (missing / present)^k at most 0.001 among the writes before the suffix | Used next. This is the probability that a random walk with the source's own rate ever reaches k. It missed a single lost write |
+| **The same from k = 1** | Chosen. If the source has undone no older write, any missing suffix refuses the version |
 
-The sample has up to 32 ids of each of the last calls, and 512 in all. It omits ids that were written again after the revision, and
-writes that the served export already had.
+No rule is exact. An export from before the last write, and one whose source has undone that write, have the same rows, log and revision.
+Such an export is refused, because the other choice loses an acknowledged write. With n earlier changes and independent undoing, only the last is undone in
+fewer than 1 of n builds, at any rate.
+
+| Compared ids | Outcome |
+| --- | --- |
+| Up to 32 of each of the last calls, and 512 in all | Used at first. Upserts without a change filled the sample, and the one changed row of a large call was not in it |
+| Every id since the served export | By arithmetic, a day of 10 million written ids takes hours of lookups in S3 |
+| **All ids of the last writes: 1,024, 8,192 and then 65,536, until 256 rows are evidence** | Chosen. Ids with the same page share a read |
 
 ## Where
 
 | Option | Outcome |
 | --- | --- |
 | In the scan stage | Fails early, but needs a new blob in every scan task, and accepting the export takes another build |
-| **At the publication, through the id index** | Chosen. Up to 1,536 lookups in the store. The log is read from at most 256 segments or about 128 MiB before the revision, up to the start of the build. `publish --allow-stale-export` accepts the stored version |
+| **At the publication, through the id index** | Chosen. Usually up to 2,048 lookups in the store, and 150,000 at most. The log is read from the base revision of an earlier version, at most 1 GiB before the revision, up to the start of the build. `publish --allow-stale-export` accepts the stored version |
 
 ## Limits
 
-The check is a guard, not a proof. It misses lost updates and replacements whose earlier values two compactions have removed, and
-lost writes that are a minority of every suffix, and a single lost write. It compares nothing if no tag is served, or if the log or the served version is damaged, because a build
+The check misses lost updates and replacements whose earlier values no stored version has, lost writes that are a minority of every suffix or
+no more than the source usually undoes, and those before the last 65,536 ids or 1 GiB. It compares nothing if the log or the served manifest is damaged, because a build
 from an export is the repair. A source that resets a written value to its earlier one each day needs the option each day,
-and one that undoes a whole last call needs it on that day.
+and one that undoes only its last writes needs it on that day.

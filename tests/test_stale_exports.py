@@ -96,11 +96,15 @@ def test_export_may_be_newer_than_the_writes(cluster):
     cluster.run("build", "newer", **source.export_rows())
 
 
-def test_source_may_undo_the_last_write(cluster):
+def test_single_missing_write_is_refused_unless_the_source_has_undone_an_older_one(cluster):
     source = Source(cluster, "last")
     for row in range(5):
         source.insert_row(row)
+    # An export from before the last insert has the same rows.
     del source.rows[ROW_COUNT + 4]
+    error = cluster.run_failing("build", "last", **source.export_rows())
+    assert "lacks 1 of 1 sampled writes from revision 5 on" in error
+    del source.rows[ROW_COUNT + 1]
     cluster.run("build", "last", **source.export_rows())
 
 
@@ -150,3 +154,59 @@ def test_rows_that_another_tag_recreated_exist_only_from_that_revision(cluster, 
     cluster.run("build", "tags", model_tag="a", as_of_revision=0, **options)
     revision = client.upsert("tags", range(5), VECTORS[:5], model_tag="b")
     cluster.run("build", "tags", model_tag="a", as_of_revision=revision, **options)
+
+
+@pytest.mark.parametrize("is_update_included", [False, True])
+def test_lost_inserts_are_found_after_their_rows_were_updated(cluster, is_update_included):
+    source = Source(cluster, f"updated{is_update_included:d}")
+    options = source.export_rows()
+    insert_revision = [source.insert_row(row) for row in range(5)][-1]
+    update_revision = [source.update_row(ROW_COUNT + row) for row in range(5)][-1]
+    options["as_of_revision"] = update_revision if is_update_included else insert_revision
+    assert "lacks 5 of 5" in cluster.run_failing("build", source.index, **options)
+
+
+def test_unchanged_rows_do_not_hide_an_earlier_lost_write(cluster):
+    source = Source(cluster, "early")
+    options = source.export_rows()
+    source.insert_row(0)
+    for ids in np.split(np.arange(ROW_COUNT), 100):
+        revision = source.client.upsert("early", ids, VECTORS[ids], {"price": [10] * len(ids)})
+    error = cluster.run_failing("build", "early", **options | {"as_of_revision": revision})
+    assert f"such as that of id {ROW_COUNT}," in error
+
+
+def test_only_changed_row_of_a_large_call_is_found(cluster):
+    source = Source(cluster, "large")
+    source.insert_row(0)
+    options = source.export_rows()
+    prices = np.where(np.arange(ROW_COUNT) == 1234, 11, 10)
+    options["as_of_revision"] = source.client.update("large", range(ROW_COUNT), {"price": prices})
+    assert "such as that of id 1234," in cluster.run_failing("build", "large", **options)
+
+
+def test_inserted_and_deleted_row_hides_no_lost_write(cluster):
+    source = Source(cluster, "transient")
+    options = source.export_rows()
+    source.update_row(0)
+    source.insert_row(1)
+    options["as_of_revision"] = source.delete_row(ROW_COUNT + 1)
+    assert "such as that of id 0," in cluster.run_failing("build", "transient", **options)
+
+
+def test_source_may_undo_repeated_writes(cluster):
+    source = Source(cluster, "repeated")
+    for row in [*range(20)] * 2:
+        source.update_row(row)
+    for row in (3, 7, 11, 15):
+        source.rows[row] = (VECTORS[row], 10)
+    cluster.run("build", "repeated", **source.export_rows())
+
+
+@pytest.mark.parametrize("delete_versions", [False, True])
+def test_stale_export_of_an_index_that_serves_nothing_is_refused(cluster, delete_versions):
+    source = Source(cluster, f"unpublished{delete_versions:d}")
+    options = source.export_rows()
+    options["as_of_revision"] = source.client.delete(source.index, range(5))
+    cluster.run("unpublish", source.index, delete_versions=delete_versions)
+    assert "lacks 5 of 5" in cluster.run_failing("build", source.index, **options)

@@ -11,6 +11,6 @@ attributes was not seen.
 **Fix.** A changed value shows that a write is present, a refusal needs [a significant excess](../export-revision-check.md)
 of missing writes, and such an upsert ends a delete.
 
-**Cost.** A single lost write is no longer detected.
+**Cost.** A single lost write was no longer detected, [until a later fix](export-check-misses-writes.md).
 
 **Test.** `tests/test_stale_exports.py`.

@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <deque>
 #include <functional>
+#include <map>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <utility>
 #include <vector>
@@ -29,16 +30,17 @@
 namespace flashvec {
 namespace {
 
-// These bound the reads of the log, and the lookups in each version.
-constexpr size_t kMaxSegmentCount = 256;
-constexpr uint64_t kMaxLogBytes = uint64_t{128} << 20;
-constexpr size_t kMaxSampleSize = 512;
-constexpr size_t kMaxSampledIdsPerCall = 32;
-constexpr size_t kLookupThreadCount = 16;
+// The ids of the last writes are compared until this many rows show whether the export has them.
+// The limits grow by kGrowthFactor in each round; the last has 65,536 ids and 1 GiB of the log.
+constexpr size_t kSufficientRowCount = 256;
+constexpr size_t kFirstIdCount = 1024;
+constexpr size_t kFirstSegmentCount = 1024;
+constexpr uint64_t kFirstLogBytes = uint64_t{16} << 20;
+constexpr size_t kGrowthFactor = 8;
+constexpr size_t kMaxScale = kGrowthFactor * kGrowthFactor;
+constexpr size_t kLookupThreadCount = 32;
 // Four times the squared relative error of float16, which the id index may store.
 constexpr double kMaxSquaredRoundingError = 0x1p-20;
-// A refusal needs this many more missing writes than present ones, since a source may undo any one.
-constexpr int kMinMissingExcess = 2;
 constexpr double kMaxFalseRefusalProbability = 1e-3;
 
 // The values that a write sets, or that a version stores.
@@ -48,18 +50,6 @@ struct RowValues {
   std::vector<float> vector;
   absl::flat_hash_map<std::string, std::string> keys_by_attribute;
 };
-
-struct SampledWrite {
-  uint64_t id = 0;
-  // These two describe the last write of the id.
-  uint64_t revision = 0;
-  RowValues values{.kind = pb::WRITE_KIND_UPDATE};
-  // Newest first.
-  std::deque<RowValues> earlier_values;
-};
-
-// What a row of an export shows about a write. The largest value of the row's fields applies.
-enum class Evidence : uint8_t { kNone, kMissing, kPresent };
 
 RowValues CreateRowValues(const pb::VersionManifest& manifest, pb::WriteKind kind,
                           std::vector<float> vector, std::string_view tuple, uint32_t column_mask) {
@@ -79,115 +69,6 @@ RowValues CreateRowValues(const pb::VersionManifest& manifest, pb::WriteKind kin
   return values;
 }
 
-absl::StatusOr<RowValues> ReadStoredRow(ObjectStore& store, const pb::VersionManifest& manifest,
-                                        const Codec& codec, uint64_t id) {
-  IdLookup lookup(id);
-  for (ListId page_id = FindHomePage(manifest, id);; ++page_id.index) {
-    if (page_id.index >= GetPartitionOrBucket(manifest, page_id.partition).list_count()) {
-      return absl::DataLossError("the last page of a bucket of the id index is full");
-    }
-    ASSIGN_OR_RETURN(const std::string page,
-                     ReadLists(store, manifest, codec, page_id, /*list_count=*/1));
-    if (lookup.AddPage(page)) break;
-  }
-  const std::string record = lookup.TakeRecord();
-  if (record.empty()) return RowValues();
-  ASSIGN_OR_RETURN(DecodedRow row, DecodeRowRecord(record, manifest.dimension()));
-  return CreateRowValues(manifest, pb::WRITE_KIND_UPSERT, std::move(row.vector), row.tuple,
-                         UINT32_MAX);
-}
-
-// Returns the row of each of `writes`.
-absl::StatusOr<std::vector<RowValues>> ReadStoredRows(ObjectStore& store,
-                                                      const pb::VersionManifest& manifest,
-                                                      std::span<const SampledWrite> writes) {
-  std::vector<RowValues> rows(writes.size());
-  if (manifest.id_index().buckets().empty()) return rows;
-  ASSIGN_OR_RETURN(const Codec codec, Codec::FromProto(manifest.codec()));
-  std::vector<absl::StatusOr<RowValues>> results(writes.size());
-  RunInParallel(writes.size(), kLookupThreadCount, [&](size_t index) {
-    results[index] = ReadStoredRow(store, manifest, codec, writes[index].id);
-  });
-  for (size_t index = 0; index < writes.size(); ++index) {
-    ASSIGN_OR_RETURN(rows[index], std::move(results[index]));
-  }
-  return rows;
-}
-
-// Returns the revision, of at least `min_revision`, after which the writes are sampled.
-absl::StatusOr<uint64_t> FindSampleStart(ObjectStore& store, const pb::VersionManifest& manifest,
-                                         uint64_t min_revision) {
-  uint64_t revision = manifest.export_revision();
-  ASSIGN_OR_RETURN(const auto segments,
-                   StoredLog(store, manifest.index()).ListSegments(revision - 1, kMaxSegmentCount));
-  uint64_t byte_count = 0;
-  for (const SegmentObject& segment : segments) {
-    revision = segment.previous_revision;
-    byte_count += segment.info.size;
-    if (byte_count >= kMaxLogBytes) break;
-  }
-  return std::max(revision, min_revision);
-}
-
-// Returns ids whose last write is above `start_revision` and precedes the export, newest first.
-absl::StatusOr<std::vector<SampledWrite>> SampleWrites(ObjectStore& store,
-                                                       const pb::VersionManifest& manifest,
-                                                       uint64_t start_revision) {
-  std::deque<uint64_t> ids;
-  const auto sample_ids = [&](const pb::WriteRecord& record) {
-    const int step = 1 + (record.ids_size() - 1) / static_cast<int>(kMaxSampledIdsPerCall);
-    for (int row = 0; row < record.ids_size(); row += step) ids.push_back(record.ids(row));
-    while (ids.size() > kMaxSampleSize) ids.pop_front();
-    return absl::OkStatus();
-  };
-  RETURN_IF_ERROR(ReadLogRecords(store, manifest.index(), start_revision,
-                                 manifest.export_revision(), sample_ids));
-
-  absl::flat_hash_map<uint64_t, SampledWrite> writes_by_id;
-  for (const uint64_t id : ids) writes_by_id[id].id = id;
-  const WriteSchema schema = GetWriteSchema(manifest);
-  const auto add_record = [&](const pb::WriteRecord& record) {
-    // The export may already include a later write, and the build has applied it.
-    if (record.revision() > manifest.export_revision()) {
-      for (const uint64_t id : record.ids()) writes_by_id.erase(id);
-      return absl::OkStatus();
-    }
-    const auto add_values = [&](SampledWrite& write, RowValues values) {
-      RowValues earlier = std::exchange(write.values, std::move(values));
-      if (write.revision != 0) write.earlier_values.push_front(std::move(earlier));
-      write.revision = record.revision();
-    };
-    const ProjectedWrite projected = ProjectRecord(record, schema);
-    // An upsert for another model recreates a deleted row, even if it sets no attribute.
-    if (record.kind() == pb::WRITE_KIND_UPSERT && projected.kind != pb::WRITE_KIND_UPSERT) {
-      for (const uint64_t id : record.ids()) {
-        const auto entry = writes_by_id.find(id);
-        if (entry != writes_by_id.end() && entry->second.values.kind == pb::WRITE_KIND_DELETE) {
-          add_values(entry->second, {.kind = pb::WRITE_KIND_UPDATE});
-        }
-      }
-    }
-    const auto add_change = [&](uint64_t id, RowChange& change) {
-      const auto entry = writes_by_id.find(id);
-      if (entry == writes_by_id.end()) return;
-      add_values(entry->second, CreateRowValues(manifest, change.kind, std::move(change.vector),
-                                                change.tuple, change.column_mask));
-    };
-    ForEachRowChange(projected, schema.attributes.size(), add_change);
-    return absl::OkStatus();
-  };
-  RETURN_IF_ERROR(ReadLogRecords(store, manifest.index(), start_revision, manifest.base_revision(),
-                                 add_record));
-
-  std::vector<SampledWrite> writes;
-  for (auto& [id, write] : writes_by_id) {
-    if (write.revision != 0) writes.push_back(std::move(write));
-  }
-  std::ranges::sort(writes, std::greater(),
-                    [](const SampledWrite& write) { return std::pair(write.revision, write.id); });
-  return writes;
-}
-
 bool AreVectorsEqual(std::span<const float> left, std::span<const float> right) {
   if (left.size() != right.size()) return false;
   double squared_distance = 0;
@@ -200,138 +81,399 @@ bool AreVectorsEqual(std::span<const float> left, std::span<const float> right) 
   return squared_distance <= kMaxSquaredRoundingError * squared_norm;
 }
 
-// `matches` returns whether its argument agrees with the export in one field, or nothing if it
-// lacks that field. A write is present if it changed the field to the exported value, and missing
-// if the export has an earlier value instead.
-template <typename Matcher>
-Evidence CompareField(const SampledWrite& write, const Matcher& matches) {
-  const std::optional<bool> has_written_value = matches(write.values);
-  if (!has_written_value) return Evidence::kNone;
-  for (const RowValues& earlier : write.earlier_values) {
-    const std::optional<bool> has_earlier_value = matches(earlier);
-    if (!has_earlier_value) continue;
-    if (*has_written_value) return *has_earlier_value ? Evidence::kNone : Evidence::kPresent;
-    if (*has_earlier_value) return Evidence::kMissing;
-  }
-  return Evidence::kNone;
-}
+// At which revisions the fields of one id agreed with its exported row. The fields are the
+// existence of the row, its vector and each attribute.
+class RowHistory {
+ public:
+  explicit RowHistory(RowValues exported_row) : exported_row_(std::move(exported_row)) {}
 
-Evidence CompareValues(const RowValues& row, const SampledWrite& write) {
-  Evidence evidence = CompareField(write, [&](const RowValues& values) -> std::optional<bool> {
-    if (values.kind != pb::WRITE_KIND_UPSERT) return std::nullopt;
-    return AreVectorsEqual(values.vector, row.vector);
-  });
-  for (const auto& written : write.values.keys_by_attribute) {
-    // An upsert sets null for an attribute that only the export supplies.
-    if (written.second.empty() && write.values.kind == pb::WRITE_KIND_UPSERT) continue;
-    const auto has_key = [&](const RowValues& values) -> std::optional<bool> {
-      const auto entry = values.keys_by_attribute.find(written.first);
-      if (entry == values.keys_by_attribute.end()) return std::nullopt;
-      return entry->second == row.keys_by_attribute.at(written.first);
-    };
-    evidence = std::max(evidence, CompareField(write, has_key));
+  // The revisions of the calls ascend.
+  void AddWrite(uint64_t revision, const RowValues& values) {
+    CompareFields(values, [&](const std::string& name, bool agrees) {
+      // An upsert sets null for an attribute that only the export supplies.
+      const auto key = values.keys_by_attribute.find(name);
+      if (!agrees && values.kind == pb::WRITE_KIND_UPSERT &&
+          key != values.keys_by_attribute.end() && key->second.empty()) {
+        fields_.erase(name);
+        return;
+      }
+      Field& field = fields_[name];
+      if (field.states.empty() || field.states.back().agrees != agrees) {
+        field.states.push_back({revision, agrees});
+      }
+    });
+    is_deleted_ = values.kind == pb::WRITE_KIND_DELETE ||
+                  (is_deleted_ && values.kind == pb::WRITE_KIND_UPDATE);
   }
-  return evidence;
-}
 
-Evidence CompareRow(const RowValues& row, const SampledWrite& write) {
-  const pb::WriteKind kind = write.values.kind;
-  if (row.kind == pb::WRITE_KIND_UPSERT) {
-    // The row existed before the delete, even if only in the source.
-    if (kind == pb::WRITE_KIND_DELETE) return Evidence::kMissing;
-    if (const Evidence evidence = CompareValues(row, write); evidence != Evidence::kNone) {
-      return evidence;
+  // The export may already include a write after its revision, and the build has applied it.
+  void AddLaterWrite(const RowValues& values) {
+    if (values.kind != pb::WRITE_KIND_UPDATE) return fields_.clear();
+    for (const auto& [name, key] : values.keys_by_attribute) fields_.erase(name);
+  }
+
+  // It recreates a deleted row in the source, even if it sets no attribute.
+  void AddUpsertOfOtherModel() {
+    if (std::exchange(is_deleted_, false)) fields_.clear();
+  }
+
+  // After all writes. `row` is that of a version with `base_revision`.
+  void AddEarlierRow(uint64_t base_revision, const RowValues& row) {
+    CompareFields(row, [&](const std::string& name, bool agrees) {
+      const auto field = fields_.find(name);
+      if (field == fields_.end() || field->second.states.front().revision <= base_revision) return;
+      field->second.agreed_before = agrees;
+    });
+  }
+
+  // Calls `consume` for the revisions that have changed the row's agreement, newest first. `change`
+  // is positive if the export resembles the row before that revision more, and negative if less.
+  void ForEachChange(absl::FunctionRef<void(uint64_t revision, int change)> consume) const {
+    std::map<uint64_t, int, std::greater<>> mismatch_changes;
+    for (const auto& [name, field] : fields_) {
+      std::optional<bool> agreed = field.agreed_before;
+      // Without an earlier state, an upsert is assumed to have created its row. A deleted row
+      // existed before, even if only in the source.
+      const bool first_agrees = field.states.front().agrees;
+      if (name == kExistence && (!agreed || (IsExported() && !first_agrees))) {
+        agreed = !first_agrees;
+      }
+      for (const auto [revision, agrees] : field.states) {
+        if (agreed && *agreed != agrees) mismatch_changes[revision] += agrees ? -1 : 1;
+        agreed = agrees;
+      }
+    }
+    // A row counts once, however many of its fields differ.
+    int total = 0;
+    for (const auto [revision, change] : mismatch_changes) {
+      const int old_sign = std::clamp(total, -1, 1);
+      total += change;
+      const int sign = std::clamp(total, -1, 1);
+      if (sign != old_sign) consume(revision, sign - old_sign);
     }
   }
-  // Without an earlier state, an upsert is assumed to have created its row, and a delete to have
-  // removed it.
-  if (write.earlier_values.empty() && kind != pb::WRITE_KIND_UPDATE) {
-    return kind == row.kind ? Evidence::kPresent : Evidence::kMissing;
+
+ private:
+  // No attribute has these names.
+  static constexpr char kExistence[] = "/existence";
+  static constexpr char kVector[] = "/vector";
+
+  struct State {
+    uint64_t revision = 0;
+    bool agrees = false;
+  };
+
+  struct Field {
+    std::optional<bool> agreed_before;
+    // Not empty. A write that leaves the agreement unchanged adds none.
+    std::vector<State> states;
+  };
+
+  bool IsExported() const { return exported_row_.kind == pb::WRITE_KIND_UPSERT; }
+
+  void CompareFields(const RowValues& values,
+                     absl::FunctionRef<void(const std::string& name, bool agrees)> consume) const {
+    if (values.kind != pb::WRITE_KIND_UPDATE) {
+      consume(kExistence, values.kind == exported_row_.kind);
+    }
+    if (!IsExported()) return;
+    if (values.kind == pb::WRITE_KIND_UPSERT) {
+      consume(kVector, AreVectorsEqual(values.vector, exported_row_.vector));
+    }
+    for (const auto& [name, key] : values.keys_by_attribute) {
+      const auto exported = exported_row_.keys_by_attribute.find(name);
+      if (exported != exported_row_.keys_by_attribute.end()) consume(name, key == exported->second);
+    }
   }
-  return CompareField(write, [&](const RowValues& values) -> std::optional<bool> {
-    if (values.kind == pb::WRITE_KIND_UPDATE) return std::nullopt;
-    return values.kind == row.kind;
+
+  RowValues exported_row_;
+  absl::flat_hash_map<std::string, Field> fields_;
+  bool is_deleted_ = false;
+};
+
+// `ids` have the same home page. Omits the absent ones.
+absl::Status ReadPageRows(ObjectStore& store, const pb::VersionManifest& manifest,
+                          const Codec& codec, std::span<const uint64_t> ids,
+                          absl::FunctionRef<void(uint64_t id, RowValues)> consume) {
+  const ListId home_page = FindHomePage(manifest, ids.front());
+  std::vector<std::string> pages;
+  for (const uint64_t id : ids) {
+    IdLookup lookup(id);
+    for (ListId page_id = home_page;; ++page_id.index) {
+      if (page_id.index >= GetPartitionOrBucket(manifest, page_id.partition).list_count()) {
+        return absl::DataLossError("the last page of a bucket of the id index is full");
+      }
+      const size_t page = page_id.index - home_page.index;
+      if (page == pages.size()) {
+        ASSIGN_OR_RETURN(pages.emplace_back(),
+                         ReadLists(store, manifest, codec, page_id, /*list_count=*/1));
+      }
+      if (lookup.AddPage(pages[page])) break;
+    }
+    const std::string record = lookup.TakeRecord();
+    if (record.empty()) continue;
+    ASSIGN_OR_RETURN(DecodedRow row, DecodeRowRecord(record, manifest.dimension()));
+    consume(id, CreateRowValues(manifest, pb::WRITE_KIND_UPSERT, std::move(row.vector), row.tuple,
+                                UINT32_MAX));
+  }
+  return absl::OkStatus();
+}
+
+// Has an entry for each of `ids`, which are distinct.
+absl::StatusOr<absl::flat_hash_map<uint64_t, RowValues>> ReadStoredRows(
+    ObjectStore& store, const pb::VersionManifest& manifest, std::span<const uint64_t> ids) {
+  absl::flat_hash_map<uint64_t, RowValues> rows;
+  for (const uint64_t id : ids) rows[id];
+  if (manifest.id_index().buckets().empty()) return rows;
+  ASSIGN_OR_RETURN(const Codec codec, Codec::FromProto(manifest.codec()));
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, std::vector<uint64_t>> ids_by_page;
+  for (const uint64_t id : ids) {
+    const ListId page = FindHomePage(manifest, id);
+    ids_by_page[{page.partition, page.index}].push_back(id);
+  }
+  std::vector<std::span<const uint64_t>> groups;
+  for (const auto& [page, page_ids] : ids_by_page) groups.emplace_back(page_ids);
+  std::vector<absl::Status> statuses(groups.size());
+  RunInParallel(groups.size(), kLookupThreadCount, [&](size_t index) {
+    statuses[index] =
+        ReadPageRows(store, manifest, codec, groups[index],
+                     [&](uint64_t id, RowValues row) { rows.at(id) = std::move(row); });
   });
+  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  return rows;
+}
+
+// Returns the revision, of at least `min_revision`, after which `scale` allows the log to be read.
+absl::StatusOr<uint64_t> FindLogStart(ObjectStore& store, const pb::VersionManifest& manifest,
+                                      uint64_t min_revision, size_t scale) {
+  uint64_t revision = manifest.export_revision();
+  ASSIGN_OR_RETURN(
+      const auto segments,
+      StoredLog(store, manifest.index()).ListSegments(revision - 1, scale * kFirstSegmentCount));
+  uint64_t byte_count = 0;
+  for (const SegmentObject& segment : segments) {
+    revision = segment.previous_revision;
+    byte_count += segment.info.size;
+    if (byte_count >= scale * kFirstLogBytes) break;
+  }
+  return std::max(revision, min_revision);
+}
+
+// The ids of the last writes that the export should include.
+struct WrittenIds {
+  // Distinct.
+  std::vector<uint64_t> ids;
+  // No other id was written between this revision and the export.
+  uint64_t after_revision = 0;
+  // That of the oldest of those writes, of which only some ids may be included.
+  uint64_t first_revision = 0;
+};
+
+absl::StatusOr<WrittenIds> ListWrittenIds(ObjectStore& store, const pb::VersionManifest& manifest,
+                                          uint64_t min_revision, size_t scale) {
+  ASSIGN_OR_RETURN(const uint64_t start_revision,
+                   FindLogStart(store, manifest, min_revision, scale));
+  absl::flat_hash_map<uint64_t, uint64_t> revisions_by_id;
+  WrittenIds written{.after_revision = start_revision, .first_revision = start_revision + 1};
+  const size_t max_id_count = scale * kFirstIdCount;
+  const auto erase_oldest_ids = [&] {
+    std::vector<std::pair<uint64_t, uint64_t>> entries;
+    for (const auto [id, revision] : revisions_by_id) entries.emplace_back(revision, id);
+    const auto first_kept = entries.end() - static_cast<ptrdiff_t>(max_id_count);
+    std::ranges::nth_element(entries, first_kept);
+    written.first_revision = written.after_revision = first_kept->first;
+    for (auto entry = entries.begin(); entry != first_kept; ++entry) {
+      revisions_by_id.erase(entry->second);
+    }
+  };
+  const auto add_ids = [&](const pb::WriteRecord& record) {
+    for (const uint64_t id : record.ids()) revisions_by_id[id] = record.revision();
+    if (revisions_by_id.size() > 2 * max_id_count) erase_oldest_ids();
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(
+      ReadLogRecords(store, manifest.index(), start_revision, manifest.export_revision(), add_ids));
+  if (revisions_by_id.size() > max_id_count) erase_oldest_ids();
+  for (const auto [id, revision] : revisions_by_id) written.ids.push_back(id);
+  return written;
+}
+
+using RowHistories = absl::flat_hash_map<uint64_t, RowHistory>;
+
+absl::Status AddWrites(ObjectStore& store, const pb::VersionManifest& manifest,
+                       uint64_t after_revision, RowHistories& histories) {
+  const WriteSchema schema = GetWriteSchema(manifest);
+  const auto add_record = [&](const pb::WriteRecord& record) {
+    const ProjectedWrite projected = ProjectRecord(record, schema);
+    if (record.kind() == pb::WRITE_KIND_UPSERT && projected.kind != pb::WRITE_KIND_UPSERT) {
+      for (const uint64_t id : record.ids()) {
+        if (histories.contains(id)) histories.at(id).AddUpsertOfOtherModel();
+      }
+    }
+    ForEachRowChange(projected, schema.attributes.size(), [&](uint64_t id, RowChange& change) {
+      const auto history = histories.find(id);
+      if (history == histories.end()) return;
+      const RowValues values = CreateRowValues(manifest, change.kind, std::move(change.vector),
+                                               change.tuple, change.column_mask);
+      if (record.revision() > manifest.export_revision()) {
+        history->second.AddLaterWrite(values);
+      } else {
+        history->second.AddWrite(record.revision(), values);
+      }
+    });
+    return absl::OkStatus();
+  };
+  return ReadLogRecords(store, manifest.index(), after_revision, manifest.base_revision(),
+                        add_record);
+}
+
+// Returns the versions that have the rows of `reference` at some revision, by descending revision.
+std::vector<const pb::VersionRecord*> ListEarlierVersions(const pb::IndexRecord& index,
+                                                          const pb::VersionRecord& reference,
+                                                          const pb::VersionRecord& candidate) {
+  const auto tag = index.tags().find(reference.summary().model_tag());
+  std::vector<const pb::VersionRecord*> records;
+  for (const auto& [version, record] : index.versions()) {
+    if (GetInputVersion(record) == GetInputVersion(candidate)) continue;
+    if (GetInputVersion(record) == GetInputVersion(reference) ||
+        (tag != index.tags().end() && tag->second.previous_version() == version)) {
+      records.push_back(&record);
+    }
+  }
+  std::ranges::sort(records, std::greater(), [](const pb::VersionRecord* record) {
+    return std::pair(record->summary().base_revision(), record->summary().build_version());
+  });
+  return records;
+}
+
+// What the exported row of an id shows about one revision; see RowHistory::ForEachChange.
+struct Evidence {
+  uint64_t revision = 0;
+  uint64_t id = 0;
+  int change = 0;
+  // Whether it is the newest of its id, so that `change` says whether the row lacks a write.
+  bool is_last = false;
+};
+
+// The result is newest first.
+absl::StatusOr<std::vector<Evidence>> CollectEvidence(
+    ObjectStore& store, const pb::VersionManifest& manifest,
+    std::span<const pb::VersionRecord* const> earlier_versions, const WrittenIds& written,
+    uint64_t min_revision) {
+  RowHistories histories;
+  {
+    ASSIGN_OR_RETURN(auto rows, ReadStoredRows(store, manifest, written.ids));
+    for (auto& [id, row] : rows) histories.emplace(id, std::move(row));
+  }
+  // A compaction may have merged the writes into the served version, but not into an earlier one.
+  uint64_t start_revision = written.first_revision - 1;
+  const auto base = std::ranges::find_if(earlier_versions, [&](const pb::VersionRecord* record) {
+    return record->summary().base_revision() <= start_revision;
+  });
+  if (base != earlier_versions.end()) {
+    earlier_versions = {earlier_versions.begin(), base + 1};
+    const uint64_t base_revision = std::max(min_revision, (*base)->summary().base_revision());
+    ASSIGN_OR_RETURN(start_revision, FindLogStart(store, manifest, base_revision, kMaxScale));
+  }
+  RETURN_IF_ERROR(AddWrites(store, manifest, start_revision, histories));
+  for (const pb::VersionRecord* record : std::views::reverse(earlier_versions)) {
+    const auto earlier = ReadManifest(store, GetManifestRef(*record));
+    const auto rows =
+        earlier.ok() ? ReadStoredRows(store, *earlier, written.ids) : earlier.status();
+    if (IsMissingOrDamaged(rows.status())) continue;
+    RETURN_IF_ERROR(rows.status());
+    for (const auto& [id, row] : *rows) {
+      histories.at(id).AddEarlierRow(earlier->base_revision(), row);
+    }
+    break;
+  }
+
+  std::vector<Evidence> evidence;
+  for (const auto& [id, history] : histories) {
+    bool is_last = true;
+    history.ForEachChange([&](uint64_t revision, int change) {
+      if (revision < written.first_revision) return;
+      evidence.push_back({revision, id, change, std::exchange(is_last, false)});
+    });
+  }
+  std::ranges::sort(evidence, std::greater(),
+                    [](const Evidence& each) { return std::pair(each.revision, each.id); });
+  return evidence;
 }
 
 // Whether a correct export rarely has `excess` more missing than present writes in a suffix, given
 // the counts before that suffix. If its source undoes writes independently, that probability is
 // (missing_count / present_count)^excess.
 bool IsExcessSignificant(int excess, int64_t missing_count, int64_t present_count) {
-  if (excess < kMinMissingExcess) return false;
   return missing_count == 0 ||
          (missing_count < present_count &&
           std::pow(static_cast<double>(missing_count) / static_cast<double>(present_count),
                    excess) <= kMaxFalseRefusalProbability);
 }
 
-// Returns an empty string unless a suffix of the writes is significantly missing from `rows`.
+// Returns an empty string unless an earlier revision explains significantly more exported rows.
 std::string DescribeMissingWrites(const pb::VersionManifest& manifest,
-                                  std::span<const SampledWrite> writes,
-                                  std::span<const RowValues> rows) {
-  std::vector<Evidence> evidence(writes.size());
-  std::ranges::transform(rows, writes, evidence.begin(), CompareRow);
+                                  std::span<const Evidence> evidence) {
+  const auto is_missing = [](const Evidence& each) { return each.is_last && each.change > 0; };
+  const int64_t total_missing_count = std::ranges::count_if(evidence, is_missing);
+  const int64_t total_count = std::ranges::count_if(evidence, &Evidence::is_last);
   std::string description;
   int compared_count = 0;
   int missing_count = 0;
+  int excess = 0;
   int max_excess = 0;
   uint64_t missing_id = 0;
-  for (size_t index = 0; index < writes.size(); ++index) {
-    if (evidence[index] != Evidence::kNone) ++compared_count;
-    if (evidence[index] == Evidence::kMissing && ++missing_count == 1) {
-      missing_id = writes[index].id;
-    }
+  for (size_t index = 0; index < evidence.size(); ++index) {
+    const Evidence& each = evidence[index];
+    if (each.is_last) ++compared_count;
+    if (is_missing(each) && ++missing_count == 1) missing_id = each.id;
+    excess += each.change;
     const bool ends_call =
-        index + 1 == writes.size() || writes[index + 1].revision != writes[index].revision;
-    const int excess = 2 * missing_count - compared_count;
-    const std::span older_evidence = std::span(evidence).subspan(index + 1);
-    if (!ends_call || excess <= max_excess ||
-        !IsExcessSignificant(excess, std::ranges::count(older_evidence, Evidence::kMissing),
-                             std::ranges::count(older_evidence, Evidence::kPresent))) {
+        index + 1 == evidence.size() || evidence[index + 1].revision != each.revision;
+    const int64_t older_missing_count = total_missing_count - missing_count;
+    if (!ends_call || excess <= max_excess || missing_count == 0 ||
+        !IsExcessSignificant(excess, older_missing_count,
+                             total_count - compared_count - older_missing_count)) {
       continue;
     }
     max_excess = excess;
     description =
         absl::StrFormat("%d of %d sampled writes from revision %d on, such as that of id %s",
-                        missing_count, compared_count, writes[index].revision,
+                        missing_count, compared_count, each.revision,
                         manifest.has_signed_ids() ? std::to_string(static_cast<int64_t>(missing_id))
                                                   : std::to_string(missing_id));
   }
   return description;
 }
 
+// `reference` may be null.
 absl::Status CompareExport(ObjectStore& store, const pb::IndexRecord& index,
-                           const pb::VersionRecord& candidate, const pb::VersionRecord& served,
+                           const pb::VersionRecord& candidate, const pb::VersionRecord* reference,
                            absl::Status& refusal) {
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(candidate)));
-  ASSIGN_OR_RETURN(const auto served_manifest, ReadManifest(store, GetManifestRef(served)));
-  // Since the served export, its source may have undone any write that it had.
-  const uint64_t min_revision =
-      std::max(index.trimmed_revision(), served_manifest.export_revision());
-  if (manifest.export_revision() <= min_revision) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const uint64_t start_revision, FindSampleStart(store, manifest, min_revision));
-  ASSIGN_OR_RETURN(std::vector<SampledWrite> writes, SampleWrites(store, manifest, start_revision));
-
-  const auto add_earlier_values = [&](const pb::VersionManifest& earlier) -> absl::Status {
-    ASSIGN_OR_RETURN(std::vector<RowValues> rows, ReadStoredRows(store, earlier, writes));
-    for (size_t row = 0; row < rows.size(); ++row) {
-      if (earlier.base_revision() >= writes[row].revision) continue;
-      writes[row].earlier_values.push_back(std::move(rows[row]));
-    }
-    return absl::OkStatus();
-  };
-  RETURN_IF_ERROR(add_earlier_values(served_manifest));
-  // A compaction may have merged the writes into the served version, but not into its predecessor.
-  const auto previous =
-      index.versions().find(index.tags().at(served.summary().model_tag()).previous_version());
-  if (served_manifest.base_revision() > start_revision && previous != index.versions().end()) {
-    const auto previous_manifest = ReadManifest(store, GetManifestRef(previous->second));
-    const absl::Status status = previous_manifest.ok() ? add_earlier_values(*previous_manifest)
-                                                       : previous_manifest.status();
-    if (!IsMissingOrDamaged(status)) RETURN_IF_ERROR(status);
+  ASSIGN_OR_RETURN(uint64_t min_revision, StoredLog(store, index.name()).FindStartRevision());
+  min_revision = std::max(min_revision, index.trimmed_revision());
+  std::vector<const pb::VersionRecord*> earlier_versions;
+  if (reference != nullptr) {
+    // Since that export, its source may have undone any write that it had.
+    ASSIGN_OR_RETURN(const auto served_manifest, ReadManifest(store, GetManifestRef(*reference)));
+    min_revision = std::max(min_revision, served_manifest.export_revision());
+    earlier_versions = ListEarlierVersions(index, *reference, candidate);
   }
-  ASSIGN_OR_RETURN(const std::vector<RowValues> rows, ReadStoredRows(store, manifest, writes));
-  const std::string description = DescribeMissingWrites(manifest, writes, rows);
+  if (manifest.export_revision() <= min_revision) return absl::OkStatus();
+  std::vector<Evidence> evidence;
+  for (size_t scale = 1; scale <= kMaxScale; scale *= kGrowthFactor) {
+    ASSIGN_OR_RETURN(const WrittenIds written,
+                     ListWrittenIds(store, manifest, min_revision, scale));
+    ASSIGN_OR_RETURN(evidence,
+                     CollectEvidence(store, manifest, earlier_versions, written, min_revision));
+    if (written.after_revision == min_revision ||
+        std::cmp_greater_equal(std::ranges::count_if(evidence, &Evidence::is_last),
+                               kSufficientRowCount)) {
+      break;
+    }
+  }
+  const std::string description = DescribeMissingWrites(manifest, evidence);
   if (description.empty()) return absl::OkStatus();
   refusal = absl::FailedPreconditionError(absl::StrFormat(
       "the export of version %d lacks %s, although --as-of-revision is %d; build it with the "
@@ -341,19 +483,30 @@ absl::Status CompareExport(ObjectStore& store, const pb::IndexRecord& index,
   return absl::OkStatus();
 }
 
+// Returns a version that has been served, or null. Deletes and updates apply to every tag, so
+// another one has the earlier rows of a new tag.
+const pb::VersionRecord* FindReferenceVersion(const pb::IndexRecord& index,
+                                              const std::string& model_tag) {
+  uint64_t version = FindCountedVersion(index, model_tag);
+  for (const auto& [name, tag] : index.unpublished_tags()) {
+    if (ServesAnyTag(index) || !index.versions().contains(tag.last_served_version())) continue;
+    if (name == model_tag) return &index.versions().at(tag.last_served_version());
+    version = std::max(version, tag.last_served_version());
+  }
+  return version != 0 ? &index.versions().at(version) : nullptr;
+}
+
 }  // namespace
 
 absl::Status CheckExportHasWrites(ObjectStore& store, const pb::IndexRecord& index,
                                   uint64_t version, absl::Status& refusal) {
+  if (!index.has_writes()) return absl::OkStatus();
   const pb::VersionRecord& candidate = index.versions().at(version);
-  // Deletes and updates apply to every tag, so another one has the earlier rows of a new tag.
-  const uint64_t served_version = FindCountedVersion(index, candidate.summary().model_tag());
-  if (!index.has_writes() || served_version == 0) return absl::OkStatus();
-  const pb::VersionRecord& served = index.versions().at(served_version);
-  if (GetInputVersion(candidate) == GetInputVersion(served)) {
+  const pb::VersionRecord* reference = FindReferenceVersion(index, candidate.summary().model_tag());
+  if (reference != nullptr && GetInputVersion(candidate) == GetInputVersion(*reference)) {
     return absl::OkStatus();
   }
-  const absl::Status status = CompareExport(store, index, candidate, served, refusal);
+  const absl::Status status = CompareExport(store, index, candidate, reference, refusal);
   return IsMissingOrDamaged(status) || absl::IsOutOfRange(status) ? absl::OkStatus() : status;
 }
 

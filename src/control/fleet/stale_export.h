@@ -11,8 +11,9 @@
 
 namespace flashvec {
 
-// Compares the rows of `version` with a sample of the last writes that its export should include.
-// Sets `refusal` if, from some revision on, most of the changed rows are as they were before.
+// Compares the rows of `version` with the last writes that its export should include, newest first.
+// Sets `refusal` if an earlier revision explains more rows than the export's own, unless the source
+// has undone older writes often enough to explain them too.
 // Compares nothing if the log or a version is missing or damaged, because a build from an export is
 // how those are replaced. Returns the other errors of `store`.
 absl::Status CheckExportHasWrites(ObjectStore& store, const pb::IndexRecord& index,
