@@ -1,10 +1,13 @@
 """The remedies of "A damaged write log", for each kind of lost object."""
 
+import base64
+import json
 import shutil
 
 import pytest
 
 import flashvec
+from build_faults.stored_version import parse_message
 from harness import wait_until
 from harness.etcd_data import restart_etcd_empty
 from harness.runbook import (
@@ -140,3 +143,32 @@ def test_a_killed_leader_has_recorded_the_head(start_cluster):
     cluster.restart(*PROCESS_NAMES, wait=False)
     wait_for_remedy_in_status(cluster)
     assert retry_call(lambda: cluster.connect().get_revision("items")) == 10
+
+
+def test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    index.check_rows(10)
+    path = index.list_segment_paths()[7]
+    contents = path.read_bytes()
+    restart_processes(cluster, ["controller0"], lambda: overwrite_file(path))
+    cluster.run("delete", "items", 20, timeout_ms=60_000)
+    assert "repair-log" in cluster.run_failing("delete", "items", 8, request_id="delete-8")
+    path.write_bytes(contents)
+    assert index.delete_row(8) == 8
+
+
+def test_log_is_not_repaired_beside_a_node_of_an_earlier_release(start_cluster):
+    cluster = start_index(start_cluster, node_count=3).cluster
+    cluster.kill("node2")
+    key = "/flashvec/serving/nodes/node2"
+    entry = json.loads(cluster.run_etcdctl("get", key, "-w=json").stdout)["kvs"][0]
+    record = parse_message("flashvec.pb.NodeRecord", base64.b64decode(entry["value"]))
+    record.ClearField("release")
+    # The value is binary.
+    value = record.SerializeToString().decode("latin-1")
+    cluster.run_etcdctl("put", key, input=value, encoding="latin-1")
+    assert "upgrade node2 first" in cluster.run_failing("repair-log", "items")
+    assert "upgrade node2 first" in cluster.run_failing("adopt-store")
+    cluster.restart("node2")
+    cluster.run("repair-log", "items")

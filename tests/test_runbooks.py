@@ -184,6 +184,24 @@ def test_adoption_unpublishes_an_index_that_the_backup_lacks(start_cluster):
     later_index.check_rows(later_index.delete_row(9))
 
 
+@pytest.mark.parametrize("later_ids", [[60], pad_denial(60)], ids=["record", "object"])
+def test_adoption_keeps_the_denials_of_an_index_that_was_created_again(start_cluster, later_ids):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    index.deny_ids([51])
+    back_up_store(cluster)
+    cluster.run("drop", "items")
+    index.build_export(k_range="100:1000")
+    index.deny_ids(later_ids)
+    restart_processes(
+        cluster, ["controller0", "worker0"], lambda: run_runbook_commands(cluster, COPY_COMMANDS)
+    )
+
+    assert "was dropped after the backup" in run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    cluster.run("publish", "items", 1)
+    index.check_rows(index.delete_row(2))
+
+
 def test_restore_of_only_the_catalog_objects_needs_no_step(start_cluster):
     index = start_index(start_cluster)
     cluster = index.cluster

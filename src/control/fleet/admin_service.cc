@@ -4,6 +4,7 @@
 #include <stop_token>
 #include <utility>
 
+#include "control/fleet/catalog_leader.h"
 #include "control/fleet/command_tracker.h"
 #include "flashvec/v1/admin_service.grpc.pb.h"
 #include "rpc/grpc/grpc_server.h"
@@ -15,6 +16,12 @@ namespace flashvec {
 namespace {
 
 constexpr std::chrono::milliseconds kCancellationPollInterval(100);
+
+// A node of release 0.5.0 does not reload a version whose log has given up writes.
+absl::Status CheckNodesFollowRepairs(FleetManager& fleet) {
+  ASSIGN_OR_RETURN(const Catalog catalog, fleet.GetCatalogLeader().editor().Read());
+  return catalog.CheckNodesAreUpgraded("follow a repaired write log");
+}
 
 class AdminService final : public v1::AdminService::Service {
  public:
@@ -101,6 +108,7 @@ class AdminService final : public v1::AdminService::Service {
     return HandleCommand(*context, drop_calls_, *request, *response,
                          [&](FleetManager& fleet) -> absl::StatusOr<v1::RepairLogResponse> {
                            RETURN_IF_ERROR(fleet.GetIndex(request->index()).status());
+                           RETURN_IF_ERROR(CheckNodesFollowRepairs(fleet));
                            ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
                            return logs->RepairLog(request->index(), /*backup=*/nullptr);
                          });
@@ -110,6 +118,7 @@ class AdminService final : public v1::AdminService::Service {
                           v1::AdoptStoreResponse* response) override {
     return HandleCommand(*context, drop_calls_, *request, *response,
                          [&](FleetManager& fleet) -> absl::StatusOr<v1::AdoptStoreResponse> {
+                           RETURN_IF_ERROR(CheckNodesFollowRepairs(fleet));
                            ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
                            return fleet.AdoptStore([&](const pb::IndexRecord& backup) {
                              return logs->RepairLog(backup.name(), &backup);

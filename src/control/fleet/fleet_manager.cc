@@ -409,7 +409,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(LogRepair repair_log) override {
-    return flashvec::AdoptStore(leader_, store_, repair_log);
+    return flashvec::AdoptStore(leader_, store_, denylist_updater_, repair_log);
   }
 
   absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) override {

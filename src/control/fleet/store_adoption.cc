@@ -48,7 +48,17 @@ uint64_t FindEquivalentVersion(const pb::IndexRecord& source, const std::string&
   return result;
 }
 
-// The denials between the backup and the drop are lost, so the index is not served.
+// Whether only the versions from before a drop of `index` remain.
+bool NeedsDropUndone(const pb::IndexRecord& index, const std::set<uint64_t>& intact_versions) {
+  return !intact_versions.empty() && *intact_versions.rbegin() <= index.last_dropped_version();
+}
+
+bool HasDeniedIds(const pb::IndexRecord& index) {
+  return GetDenylistObject(index).size() != 0 || !index.recent_denied_ids().empty();
+}
+
+// The denials between the backup and the drop are lost, so the index is not served. An index that
+// was created again keeps its denylist; see MergeBackupDenylist.
 absl::Status UndoDrop(const pb::IndexRecord& stored, pb::IndexRecord& index) {
   const pb::IndexRecord dropped = std::exchange(index, stored);
   index.set_term(dropped.term());
@@ -61,6 +71,9 @@ absl::Status UndoDrop(const pb::IndexRecord& stored, pb::IndexRecord& index) {
   *index.mutable_build_log() = dropped.build_log();
   index.clear_staged_denylist();
   index.clear_placements();
+  if (HasDeniedIds(dropped)) {
+    SetDeniedIds(CopyDenylistObject(dropped), dropped.recent_denied_ids(), index);
+  }
   if (dropped.has_writes()) MarkIndexAsWritten(index);
   while (!index.tags().empty()) {
     RETURN_IF_ERROR(UnpublishTag(index, std::string(index.tags().begin()->first)));
@@ -173,6 +186,23 @@ absl::StatusOr<pb::IndexRecord> ReadBackupRecord(ObjectStore& store, const pb::I
   ASSIGN_OR_RETURN(const pb::IndexRecord stored, ReadStoredIndex(store, index.name()));
   ASSIGN_OR_RETURN(const bool is_backup, IsRestoredBackup(store, stored, index));
   return is_backup ? stored : index;
+}
+
+// If the backup will replace an index that was created again, denies its ids in that index.
+absl::Status MergeBackupDenylist(CatalogLeader& leader, ObjectStore& store,
+                                 DenylistUpdater& denylist_updater, const pb::IndexRecord& index) {
+  if (!HasDeniedIds(index) || index.last_dropped_version() == 0) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::IndexRecord backup, ReadBackupRecord(store, index));
+  ASSIGN_OR_RETURN(const auto intact_versions, ListIntactVersions(store, backup, index));
+  if (!NeedsDropUndone(index, intact_versions)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   leader.sync().ReadDenylist(store, GetDenylistObject(backup)));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, ParseDeniedIds(bytes));
+  v1::UpdateDenylistRequest request;
+  request.set_index(index.name());
+  request.mutable_deny_ids()->Add(ids.begin(), ids.end());
+  request.mutable_deny_ids()->MergeFrom(backup.recent_denied_ids());
+  return denylist_updater.UpdateDenylist(request, RequestKey(request)).status();
 }
 
 // Returns the result of the publications that replace the lost versions of `index`.
@@ -288,7 +318,7 @@ absl::StatusOr<std::vector<std::string>> AdoptStoredIndex(const pb::IndexRecord&
                                                           const Catalog& catalog,
                                                           pb::IndexRecord& index) {
   std::vector<std::string> changes;
-  if (!intact_versions.empty() && *intact_versions.rbegin() <= index.last_dropped_version()) {
+  if (NeedsDropUndone(index, intact_versions)) {
     RETURN_IF_ERROR(UndoDrop(stored, index));
     changes.push_back(absl::StrFormat(
         "Index %s was dropped after the backup, and is stored again but not served; repeat its "
@@ -311,6 +341,7 @@ absl::StatusOr<std::vector<std::string>> AdoptStoredIndex(const pb::IndexRecord&
 }
 
 absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(CatalogLeader& leader, ObjectStore& store,
+                                                  DenylistUpdater& denylist_updater,
                                                   FleetManager::LogRepair repair_log) {
   CatalogEditor& editor = leader.editor();
   RETURN_IF_ERROR(leader.CheckWriteQuorum().status());
@@ -325,6 +356,7 @@ absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(CatalogLeader& leader, ObjectS
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
   std::vector<IndexEntry> adopted_indexes;
   for (const auto& [name, entry] : catalog.indexes) {
+    RETURN_IF_ERROR(MergeBackupDenylist(leader, store, denylist_updater, *entry));
     std::vector<std::string> changes;
     const auto adopt = [&](pb::IndexRecord& index) -> absl::Status {
       ASSIGN_OR_RETURN(const pb::IndexRecord backup, ReadBackupRecord(store, index));

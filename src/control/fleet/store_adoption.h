@@ -11,6 +11,7 @@
 
 #include "catalog/catalog.h"
 #include "control/fleet/catalog_leader.h"
+#include "control/fleet/denylist_updater.h"
 #include "control/fleet/fleet_manager.h"
 #include "flashvec/v1/admin_service.pb.h"
 #include "storage/objects/object_store.h"
@@ -43,6 +44,7 @@ absl::StatusOr<std::vector<std::string>> AdoptStoredIndex(const pb::IndexRecord&
 
 // See AdminService.
 absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(CatalogLeader& leader, ObjectStore& store,
+                                                  DenylistUpdater& denylist_updater,
                                                   FleetManager::LogRepair repair_log);
 
 }  // namespace flashvec
