@@ -41,4 +41,4 @@ gives an estimate.
 
 - A surplus upsert for the new tag hides one later upsert for only the old tag.
 - Upserts between the check and the switch are not counted, nor are those while both tags are served.
-- A rollback reads no log, so it does not count the upserts of the newer space.
+- A [rollback](bugs/rollback-loses-upserts.md) counts only vectors, and only those since the served version's export.

@@ -33,14 +33,3 @@ def test_list_with_only_the_unused_id_column_is_refused(cluster, tmp_path, comma
     path = tmp_path / "ids.csv"
     path.write_text("id\n7\n")
     assert "--id-column id" in cluster.run_failing(command, "items", ids=path)
-
-
-@pytest.mark.xfail(strict=True, reason="an export is compared only with a served version")
-def test_stale_export_of_an_unpublished_index_is_refused(cluster):
-    options = {"input": cluster.directory / "items.parquet", "metric": "l2", "k_range": "1:1"}
-    cluster.run("build", "unpublished", **options)
-    revision = cluster.connect().delete("unpublished", range(5))
-    cluster.run("unpublish", "unpublished")
-    cluster.run("release", "unpublished")
-    error = cluster.run_failing("build", "unpublished", as_of_revision=revision, **options)
-    assert "--allow-stale-export" in error

@@ -135,7 +135,8 @@ def test_upsert_reaches_only_the_versions_of_its_space(cluster, upserted_count):
     client.upsert(index, IDS[-50:], new_vectors[-50:])
     cluster.run("rebuild", index, retrain=True)
     assert_vectors(client, index, IDS, new_vectors)
-    cluster.run("rollback", index)
+    assert "lacks 50 rows" in cluster.run_failing("rollback", index)
+    cluster.run("rollback", index, allow_missing_upserts=True)
     assert_vectors(client, index, IDS, old_vectors)
     cluster.run("release", index)
     cluster.run("rebuild", index)
@@ -151,7 +152,7 @@ def test_space_change_is_assumed_if_the_rows_are_too_few_to_compare(cluster):
     build_export(cluster, "small", ids, embed(2, ids), **options)
     assert_vectors(client, "small", ids, embed(2, ids))
     client.upsert("small", ids[:6], embed(2, ids[:6]))
-    cluster.run("rollback", "small")
+    cluster.run("rollback", "small", allow_missing_upserts=True)
     assert_vectors(client, "small", ids, embed(1, ids))
 
 

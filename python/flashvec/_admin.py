@@ -321,10 +321,24 @@ class AdminClient:
         return self._change_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
 
     def rollback(
-        self, index: str, model_tag: str = "", *, request_id: str = ""
+        self,
+        index: str,
+        model_tag: str = "",
+        *,
+        allow_missing_upserts: bool = False,
+        request_id: str = "",
     ) -> admin_pb.IndexInfo:
-        """Serves the previous version, and holds automatic publication until `release`."""
-        request = admin_pb.RollbackRequest(index=index, model_tag=model_tag, request_id=request_id)
+        """Serves the previous version, and holds automatic publication until `release`.
+
+        A version in another embedding space lacks the rows that were upserted for the served one,
+        which needs `allow_missing_upserts`.
+        """
+        request = admin_pb.RollbackRequest(
+            index=index,
+            model_tag=model_tag,
+            allow_missing_upserts=allow_missing_upserts,
+            request_id=request_id,
+        )
         return self._change_index("Rollback", request)
 
     def release(

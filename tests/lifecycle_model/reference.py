@@ -134,6 +134,16 @@ class Version:
             for write in earlier_writes
         )
 
+    def has_invalid_values(self, log):
+        """Whether a write since the export has a value that this version reads as null."""
+        return any(
+            value is not None and convert_value(value, self.schema[name]) is None
+            for write in log
+            if write.revision > self.export_revision
+            for name in self.schema.keys() & write.attributes.keys()
+            for value in write.attributes[name]
+        )
+
     def has_incomplete_upserts(self, log):
         """Whether an upsert since the start of the build omits an attribute of this version."""
         return any(

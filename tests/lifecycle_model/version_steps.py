@@ -26,6 +26,17 @@ def record_publication(scenario, version):
     scenario.model.replace_roles(version.tag, serving=version, standby=standby)
 
 
+def is_uncountable_space_change(model, version, refusal):
+    """Whether the log may lack upserts that only the served version's space has received."""
+    served = model.get_version(version.tag)
+    return (
+        "trimmed writes" in refusal
+        and served is not None
+        and served.space != version.space
+        and served.export_revision < max(model.trimmed_revision, model.expired_revision)
+    )
+
+
 def check_refusal(scenario, version, refusal):
     """Asserts that the publication of `version` may be refused. Returns the overriding flag."""
     scenario.log_message(f"refused: {refusal.strip()}")
@@ -34,9 +45,12 @@ def check_refusal(scenario, version, refusal):
         assert version.is_export_stale, f"the export has every earlier write: {refusal}"
         return "allow_stale_export"
     assert "--allow-missing-upserts" in refusal, refusal
-    assert version.find_missing_upserts(log) or version.has_incomplete_upserts(log), (
-        f"version {version.number} has every upsert: {refusal}"
-    )
+    assert (
+        version.find_missing_upserts(log)
+        or version.has_incomplete_upserts(log)
+        or version.has_invalid_values(log)
+        or is_uncountable_space_change(scenario.model, version, refusal)
+    ), f"version {version.number} has every upsert: {refusal}"
     return "allow_missing_upserts"
 
 
@@ -134,7 +148,21 @@ def roll_back(scenario):
     tag = scenario.draw_tag("standby" if model.list_tags("standby") else "serving")
     scenario.log_message(f"rollback {tag=}")
     if standby := model.get_version(tag, "standby"):
-        scenario.admin.rollback(INDEX, tag)
+        served = model.get_version(tag)
+        try:
+            scenario.admin.rollback(INDEX, tag)
+            later_writes = [each for each in model.log if each.revision > served.export_revision]
+            lost_upserts = standby.find_missing_upserts(later_writes).values()
+            assert not any(map(served.receives_vectors, lost_upserts)), "the rollback lost upserts"
+        except flashvec.FailedPreconditionError as error:
+            assert served.space != standby.space, error
+            scenario.log_message(f"refused: {error}")
+            assert is_uncountable_space_change(model, standby, str(error)) or any(
+                write.operation == "upsert" and write.tag == tag and write.space != standby.space
+                for write in model.log
+                if write.revision > served.export_revision
+            ), error
+            scenario.admin.rollback(INDEX, tag, allow_missing_upserts=True)
         model.replace_roles(tag, serving=standby, rolled_back=model.get_version(tag))
         model.paused_tags.add(tag)
         if scenario.random.random() < 0.6:

@@ -202,6 +202,7 @@ void AddVersionCommands(CommandLine& command_line) {
   auto [rollback, rollback_request] = AddIndexCall<&Admin::Rollback, v1::RollbackRequest>(
       command_line, "rollback", "Serve the previous version, and hold automatic publication");
   rollback.add_option("--model-tag", *rollback_request.mutable_model_tag());
+  AddAllowMissingUpsertsFlag(rollback, rollback_request);
   auto [release, release_request] = AddIndexCall<&Admin::Release, v1::ReleaseRequest>(
       command_line, "release", "Resume automatic publication after a rollback");
   release.add_option_function<std::string>(

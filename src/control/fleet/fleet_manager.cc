@@ -17,6 +17,7 @@
 #include "control/fleet/cluster_status.h"
 #include "control/fleet/denylist_updater.h"
 #include "control/fleet/drive_quota.h"
+#include "control/fleet/missing_upserts.h"
 #include "control/fleet/node_admin.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/reconcile_loop.h"
@@ -31,6 +32,8 @@ namespace {
 
 // `drop` succeeds without the object store.
 constexpr std::chrono::seconds kCleanupTimeout(5);
+// `rollback --allow-missing-upserts` needs no object store.
+constexpr std::chrono::seconds kUpsertCountTimeout(5);
 
 v1::PublishRequest ResolveVersion(const pb::IndexRecord& index, v1::PublishRequest request) {
   request.set_version(FollowCompactions(index, request.version()));
@@ -321,9 +324,15 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) override {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
-    return RunCommand(request, [&](pb::IndexRecord& record, const Catalog& catalog) {
-      return RollBackVersion(record, request.model_tag(), catalog);
-    });
+    const RequestKey key(request);
+    const auto roll_back = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
+      if (!request.allow_missing_upserts()) RETURN_IF_ERROR(CheckRollback(request, catalog));
+      return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
+        return RollBackVersion(record, request.model_tag(), catalog);
+      });
+    };
+    ASSIGN_OR_RETURN(const IndexEntry entry, CommitRequest(request.index(), key, roll_back));
+    return AcknowledgeIndex(*entry);
   }
 
   absl::StatusOr<v1::IndexInfo> Release(const v1::ReleaseRequest& request) override {
@@ -421,6 +430,38 @@ class EtcdFleetManager final : public FleetManager {
   }
 
  private:
+  // Reads the store only if the two versions of a written index may have other vectors.
+  absl::Status CheckRollback(const v1::RollbackRequest& request, const Catalog& catalog) {
+    ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
+    pb::IndexRecord result = *index;
+    // The edit reports an error, unless a concurrent attempt of the request has caused it.
+    if (!index->has_writes() || !RollBackVersion(result, request.model_tag(), catalog).ok()) {
+      return absl::OkStatus();
+    }
+    for (const auto& [model_tag, tag] : index->tags()) {
+      const uint64_t served_version = tag.current_version();
+      const uint64_t version = FindCurrentVersion(result, model_tag);
+      if (version == served_version ||
+          HasVectorsOf(index->versions().at(version), index->versions().at(served_version))) {
+        continue;
+      }
+      const absl::Status status = store_calls_.CallWithTimeout(
+          kUpsertCountTimeout, [this, record = *index, version, served_version] {
+            return CheckRollbackHasUpserts(store_, record, version, served_version);
+          });
+      if (status.ok()) continue;
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "version %d cannot hold all upserts of the served version %d, whose embedding space or "
+          "metric differs%s: %s; nothing was changed. Pass --allow-missing-upserts, and then "
+          "upsert "
+          "those rows again",
+          version, served_version,
+          absl::IsFailedPrecondition(status) ? "" : ", and they cannot be counted",
+          status.message()));
+    }
+    return absl::OkStatus();
+  }
+
   // The version that a missing one has replaced needs its writes in order to be served again.
   absl::Status CheckServedVersionsAreStored(const pb::IndexRecord& index) {
     for (const auto& [model_tag, tag] : index.tags()) {

@@ -1,6 +1,7 @@
 #include "control/fleet/missing_upserts.h"
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <thread>
 #include <utility>
@@ -13,6 +14,7 @@
 #include "build/space/space_change.h"
 #include "catalog/records.h"
 #include "control/fleet/publication.h"
+#include "index/attributes/attribute_dictionary.h"
 #include "storage/objects/version_files.h"
 #include "util/clock.h"
 #include "util/hash.h"
@@ -33,7 +35,7 @@ constexpr Duration kPairingTimeout = std::chrono::seconds(3);
 struct OtherTag {
   std::string name;
   // Until the tag's first upsert in the log, only the version's upserts above this revision await a
-  // pair. Earlier ones may precede the tag.
+  // pair. Earlier ones may precede the tag. It is that of the tag's oldest version.
   uint64_t export_revision = 0;
 };
 
@@ -44,6 +46,11 @@ struct Scope {
   uint64_t revision = 0;
   // The build kept the export's value of an attribute that an upsert up to this revision lacked.
   uint64_t merged_revision = 0;
+  // Only the vectors of later upserts are expected.
+  uint64_t vector_revision = 0;
+  // The attributes of `schema` whose values were accepted while their type was unknown.
+  uint32_t unvalidated_mask = 0;
+  Duration pairing_timeout = kPairingTimeout;
   std::vector<OtherTag> other_tags;
 };
 
@@ -59,7 +66,7 @@ class MissingRowFinder {
         has_seen_tag_(scope.other_tags.size()) {}
 
   void AddRecord(const pb::WriteRecord& record) {
-    if (record.kind() == pb::WRITE_KIND_UPSERT) {
+    if (record.kind() == pb::WRITE_KIND_UPSERT && record.revision() > scope_.vector_revision) {
       for (const uint64_t id : record.ids()) {
         if (IsInPart(id)) ExpectVector(id, record.model_tag());
       }
@@ -87,6 +94,7 @@ class MissingRowFinder {
         }
       }
     }
+    if ((set_mask & scope_.unvalidated_mask) != 0) AddInvalidValues(record);
   }
 
   bool IsFull() const {
@@ -117,6 +125,25 @@ class MissingRowFinder {
 
   bool IsInPart(uint64_t id) const { return MixBits(id) % part_count_ == part_; }
 
+  // Adds the values that the version reads as null because of their type.
+  void AddInvalidValues(const pb::WriteRecord& record) {
+    const auto& attributes = scope_.schema.attributes;
+    // For each attribute of `record`. kNull accepts every value.
+    std::vector<std::pair<KeyType, uint32_t>> types_and_bits;
+    for (const std::string& name : record.attribute_names()) {
+      const auto attribute = std::ranges::find(attributes, name, &WriteSchema::Attribute::name);
+      const uint32_t bit = scope_.unvalidated_mask & (1U << (attribute - attributes.begin()));
+      types_and_bits.emplace_back(bit != 0 ? ParseTypeName(attribute->type_name) : KeyType::kNull,
+                                  bit);
+    }
+    std::string_view keys = record.attribute_tuples();
+    for (const uint64_t id : record.ids()) {
+      for (const auto& [type, bit] : types_and_bits) {
+        if (!ProjectKey(ConsumeKey(keys), type) && IsInPart(id)) missing_masks_[id] |= bit;
+      }
+    }
+  }
+
   void ExpectVector(uint64_t id, const std::string& model_tag) {
     // An upsert of the version's own space then clears it.
     if (model_tag == scope_.schema.model_tag) missing_masks_[id] |= kVectorBit;
@@ -132,19 +159,21 @@ class MissingRowFinder {
   const Scope& scope_;
   const uint64_t part_;
   const uint64_t part_count_;
-  // By id: the attributes that an upsert could not name, and kVectorBit.
+  // By id: the attributes that an upsert could not name or that got an invalid value, and
+  // kVectorBit.
   absl::flat_hash_map<uint64_t, uint32_t> missing_masks_;
   // By other tag and id: the version's upserts that await their pair, or -1 if it lacks one.
   std::vector<absl::flat_hash_map<uint64_t, int64_t>> balances_;
   std::vector<bool> has_seen_tag_;
 };
 
-// Returns the ids that are missing at the current head, and are still so after kPairingTimeout.
+// Returns the ids that are missing at the current head, and are still so after the pairing timeout.
 // Stops with an error if `finder` becomes full.
 absl::StatusOr<absl::flat_hash_set<uint64_t>> FindMissingIds(ObjectStore& store,
                                                              const std::string& index,
-                                                             uint64_t revision,
+                                                             const Scope& scope,
                                                              MissingRowFinder& finder) {
+  uint64_t revision = scope.revision;
   const auto read_to_head = [&](absl::FunctionRef<absl::Status(const pb::WriteRecord&)> consume) {
     ASSIGN_OR_RETURN(const LogRange log, ReadLogRange(store, index));
     const uint64_t head_revision = std::max(revision, log.head_revision);
@@ -156,7 +185,7 @@ absl::StatusOr<absl::flat_hash_set<uint64_t>> FindMissingIds(ObjectStore& store,
     return finder.IsFull() ? absl::ResourceExhaustedError("too many ids") : absl::OkStatus();
   }));
   absl::flat_hash_set<uint64_t> ids = finder.ListMissingIds();
-  const TimePoint deadline = Clock::now() + kPairingTimeout;
+  const TimePoint deadline = Clock::now() + scope.pairing_timeout;
   while (!ids.empty() && Clock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);
     RETURN_IF_ERROR(read_to_head([&](const pb::WriteRecord& record) {
@@ -170,12 +199,12 @@ absl::StatusOr<absl::flat_hash_set<uint64_t>> FindMissingIds(ObjectStore& store,
   return ids;
 }
 
-// Returns the problem, or an empty string.
+// Returns their count with an example, or an empty string.
 absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::string& index,
                                                 const Scope& scope, bool has_signed_ids) {
   for (uint64_t part = 0, part_count = 1; part < part_count;) {
     MissingRowFinder finder(scope, part, part_count);
-    const auto ids = FindMissingIds(store, index, scope.revision, finder);
+    const auto ids = FindMissingIds(store, index, scope, finder);
     if (finder.IsFull()) {
       part = 0;
       part_count *= kPartGrowthFactor;
@@ -186,9 +215,7 @@ absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::s
     if (ids->empty()) continue;
     const uint64_t id = std::ranges::min(*ids);
     return absl::StrFormat(
-        "lacks %s%d rows, such as id %s, as they were upserted after revision %d: only for another "
-        "model, or without an attribute that it adds; write them for it, build a newer export with "
-        "its --as-of-revision",
+        "lacks %s%d rows, such as id %s, as they were written after revision %d",
         part_count > 1 ? "about " : "", ids->size() * part_count,
         has_signed_ids ? std::to_string(static_cast<int64_t>(id)) : std::to_string(id),
         scope.revision);
@@ -211,6 +238,56 @@ bool WasServed(const pb::IndexRecord& index, const std::string& model_tag, uint6
           unpublished->second.last_served_version() == version);
 }
 
+uint64_t GetExportRevision(const pb::VersionManifest& manifest) {
+  return manifest.has_export_revision() ? manifest.export_revision() : manifest.base_revision();
+}
+
+absl::StatusOr<uint64_t> ReadExportRevision(ObjectStore& store, const pb::VersionRecord& record) {
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
+  return GetExportRevision(manifest);
+}
+
+// The export revision of the oldest intact version of `model_tag`, which is served.
+absl::StatusOr<uint64_t> ReadFirstExportRevision(ObjectStore& store, const pb::IndexRecord& index,
+                                                 const std::string& model_tag) {
+  std::map<uint64_t, const pb::VersionRecord*> records;
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().model_tag() == model_tag) records[version] = &record;
+  }
+  absl::StatusOr<pb::VersionManifest> manifest;
+  for (const auto& [version, record] : records) {
+    manifest = ReadManifest(store, GetManifestRef(*record));
+    if (!IsMissingOrDamaged(manifest.status())) break;
+  }
+  RETURN_IF_ERROR(manifest.status());
+  return manifest->export_revision();
+}
+
+// Omits an attribute that a served version has with another type, whose values are meant for that.
+uint32_t FindUnvalidatedAttributes(const pb::IndexRecord& index, const WriteSchema& schema) {
+  uint32_t mask = (1U << schema.attributes.size()) - 1;
+  for (const auto& [model_tag, tag] : index.tags()) {
+    if (tag.current_version() == 0) continue;
+    for (const auto& served : index.versions().at(tag.current_version()).summary().attributes()) {
+      const auto attribute =
+          std::ranges::find(schema.attributes, served.name(), &WriteSchema::Attribute::name);
+      if (attribute == schema.attributes.end()) continue;
+      if (!served.type().empty() &&
+          (model_tag == schema.model_tag || served.type() != attribute->type_name)) {
+        mask &= ~(1U << (attribute - schema.attributes.begin()));
+      }
+    }
+  }
+  return mask;
+}
+
+std::string DescribeTrimmedWrites(uint64_t revision) {
+  return absl::StrFormat(
+      "may lack upserted rows or values, which cannot be counted without the trimmed writes after "
+      "revision %d",
+      revision);
+}
+
 // Returns the problem, or an empty string.
 absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb::IndexRecord& index,
                                                    uint64_t version) {
@@ -219,36 +296,74 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
   const uint64_t served_version = FindCurrentVersion(index, model_tag);
   const pb::VersionRecord* served =
       served_version != 0 ? &index.versions().at(served_version) : nullptr;
-  const bool has_every_vector = served != nullptr && SharesUpserts(record, *served);
+  const bool has_every_vector = served != nullptr && HasVectorsOf(record, *served);
   if (has_every_vector && !AddsAttribute(record, *served)) return "";
 
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
-  const uint64_t export_revision =
-      manifest.has_export_revision() ? manifest.export_revision() : manifest.base_revision();
+  const uint64_t export_revision = GetExportRevision(manifest);
   const auto input = index.versions().find(GetInputVersion(record));
   Scope scope{.schema = GetWriteSchema(manifest),
+              .revision = std::max(export_revision, index.trimmed_revision()),
               .merged_revision = input != index.versions().end()
                                      ? input->second.summary().base_revision()
                                      : export_revision};
-  scope.revision = has_every_vector ? scope.merged_revision : export_revision;
-  if (scope.revision < index.trimmed_revision() && !WasServed(index, model_tag, version)) {
-    return absl::StrFormat(
-        "may lack upserted rows or values, which cannot be counted without the trimmed writes "
-        "after revision %d; build a newer export",
-        scope.revision);
+  scope.vector_revision = has_every_vector ? scope.merged_revision : export_revision;
+  scope.unvalidated_mask = FindUnvalidatedAttributes(index, scope.schema);
+  uint64_t needed_revision = scope.vector_revision;
+  if (needed_revision < index.trimmed_revision() && WasServed(index, model_tag, version)) {
+    // It has the upserts from before its replacement.
+    needed_revision = index.trimmed_revision();
+    if (served != nullptr && !has_every_vector) {
+      ASSIGN_OR_RETURN(needed_revision, ReadExportRevision(store, *served));
+    }
   }
-  scope.revision = std::max(scope.revision, index.trimmed_revision());
+  if (needed_revision < index.trimmed_revision()) {
+    return DescribeTrimmedWrites(needed_revision) + "; build a newer export";
+  }
   for (const auto& [other_tag, tag] : index.tags()) {
     if (served != nullptr || tag.current_version() == 0) continue;
-    ASSIGN_OR_RETURN(
-        const auto other_manifest,
-        ReadManifest(store, GetManifestRef(index.versions().at(tag.current_version()))));
-    scope.other_tags.push_back({other_tag, other_manifest.export_revision()});
+    ASSIGN_OR_RETURN(const uint64_t revision, ReadFirstExportRevision(store, index, other_tag));
+    scope.other_tags.push_back({other_tag, revision});
   }
+  ASSIGN_OR_RETURN(const std::string rows,
+                   DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids()));
+  if (rows.empty()) return "";
+  return rows +
+         ": only for another model, as a zero vector under cosine, or without a valid value for an "
+         "attribute that it adds; write them for it, build a newer export with its "
+         "--as-of-revision";
+}
+
+// Returns the problem, or an empty string.
+absl::StatusOr<std::string> DescribeMissingVectors(ObjectStore& store, const pb::IndexRecord& index,
+                                                   const pb::VersionRecord& record,
+                                                   const pb::VersionRecord& served) {
+  ASSIGN_OR_RETURN(const uint64_t revision, ReadExportRevision(store, served));
+  if (revision < index.trimmed_revision()) return DescribeTrimmedWrites(revision);
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
+  Scope scope{.schema = GetWriteSchema(manifest),
+              .revision = std::max(revision, GetExportRevision(manifest)),
+              .pairing_timeout = Duration::zero()};
+  scope.schema.attributes.clear();
   return DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids());
 }
 
 }  // namespace
+
+bool HasVectorsOf(const pb::VersionRecord& record, const pb::VersionRecord& served) {
+  // A zero vector has no cosine.
+  return SharesUpserts(record, served) &&
+         (record.summary().metric() != kCosine || served.summary().metric() == kCosine);
+}
+
+absl::Status CheckRollbackHasUpserts(ObjectStore& store, const pb::IndexRecord& index,
+                                     uint64_t version, uint64_t served_version) {
+  ASSIGN_OR_RETURN(const std::string problem,
+                   DescribeMissingVectors(store, index, index.versions().at(version),
+                                          index.versions().at(served_version)));
+  if (problem.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat("version %d %s", version, problem));
+}
 
 absl::Status CheckMissingUpserts(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
                                  absl::Status& refusal) {

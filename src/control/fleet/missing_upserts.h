@@ -1,5 +1,6 @@
-// Keeps a version from being served without the rows that were upserted, since its export, only for
-// the models that callers already use, or without an attribute that it adds.
+// Keeps a version from being served without rows that were written since its export: only for the
+// models that callers already use, without an attribute that it adds, or with a value that it
+// cannot hold.
 #pragma once
 
 #include <cstdint>
@@ -18,10 +19,18 @@ inline bool SharesUpserts(const pb::VersionRecord& left, const pb::VersionRecord
          left.space_id() == right.space_id();
 }
 
+// Whether `record` can hold the vector of every upsert that reaches `served`.
+bool HasVectorsOf(const pb::VersionRecord& record, const pb::VersionRecord& served);
+
 // Sets `refusal` if `version` lacks such rows, or if the log can no longer show that it has them.
-// Reads the log only if `version` has a new tag, space or attribute. Waits for a few seconds before
-// it refuses, because a writer sends the upserts of a row separately.
+// Reads the log only if `version` has a new tag, space or attribute, or begins to use cosine. Waits
+// for a few seconds before it refuses, because a writer sends the upserts of a row separately.
 absl::Status CheckMissingUpserts(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
                                  absl::Status& refusal);
+
+// Returns FAILED_PRECONDITION if `version` lacks, or may lack, vectors that were upserted since the
+// export of `served_version`, which has the same tag. Does not wait.
+absl::Status CheckRollbackHasUpserts(ObjectStore& store, const pb::IndexRecord& index,
+                                     uint64_t version, uint64_t served_version);
 
 }  // namespace flashvec

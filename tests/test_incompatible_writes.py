@@ -1,0 +1,93 @@
+"""A version that cannot hold an acknowledged write is served only with an option."""
+
+import numpy as np
+import pytest
+
+import flashvec
+from harness.exports import build_export
+from test_model_changes import IDS, ROW_COUNT, assert_vectors, embed
+
+VECTORS = embed(1, IDS)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=1, workers=1, settings={"controller.auto_compaction": False})
+
+
+@pytest.mark.parametrize("is_build_repeated", [False, True])
+def test_value_of_the_wrong_type_for_an_added_attribute_is_not_served_as_null(
+    cluster, is_build_repeated
+):
+    index, attributes = f"typed{is_build_repeated:d}", {"price": IDS, "stock": IDS}
+    build_export(cluster, index, IDS, VECTORS, {"price": IDS})
+    client = cluster.connect()
+    cluster.kill("worker0")
+    try:
+        build_export(cluster, index, IDS, VECTORS, attributes, as_of_revision=0, detach=True)
+        client.update(index, [1], {"stock": [5]}, timeout=60)
+        client.update(index, [2, 3], {"stock": ["many", None]})
+        client.upsert(index, [4], VECTORS[4:5], {"stock": [0.5]})
+    finally:
+        cluster.start()
+    error = cluster.run_failing("attach", index, 2)
+    if is_build_repeated:
+        options = {"as_of_revision": 0, "check": False}
+        error = build_export(cluster, index, IDS, VECTORS, attributes, **options).stderr
+    assert "lacks 2 rows, such as id 2," in error
+
+    client.update(index, [2, 4], {"stock": [7, 8]})
+    cluster.run("publish", index, 2 + is_build_repeated)
+    rows = client.get(index, IDS[:5], timeout=60)
+    assert rows.attributes["stock"].tolist() == [0, 5, 7, None, 8]
+
+
+def test_change_to_cosine_drops_no_upserted_zero_vector(cluster):
+    build_export(cluster, "zero", IDS, VECTORS)
+    client = cluster.connect()
+    client.upsert("zero", [7, ROW_COUNT], np.zeros((2, VECTORS.shape[1])))
+    options = {"metric": "cosine", "allow_schema_change": True, "as_of_revision": 0}
+    build = build_export(cluster, "zero", IDS, VECTORS, check=False, **options)
+    assert "lacks 2 rows, such as id 7," in build.stderr
+    client.delete("zero", [7])
+    client.upsert("zero", [ROW_COUNT], VECTORS[:1])
+    cluster.run("publish", "zero", 2, allow_schema_change=True)
+
+
+def test_rollback_to_cosine_drops_no_upserted_zero_vector(cluster):
+    build_export(cluster, "cosine", IDS, VECTORS, metric="cosine")
+    build_export(cluster, "cosine", IDS, VECTORS, allow_schema_change=True)
+    cluster.connect().upsert("cosine", [7], np.zeros((1, VECTORS.shape[1])))
+    assert "lacks 1 rows, such as id 7," in cluster.run_failing("rollback", "cosine")
+
+
+def test_rollback_across_a_space_change_counts_the_rows_that_it_lacks(cluster):
+    build_export(cluster, "spaces", IDS, VECTORS)
+    build_export(cluster, "spaces", IDS, embed(2, IDS), allow_space_change=True)
+    new_ids = ROW_COUNT + np.arange(37)
+    client, admin = cluster.connect(), cluster.connect_admin()
+    client.upsert("spaces", new_ids, embed(2, new_ids))
+    assert "lacks 37 rows" in cluster.run_failing("rollback", "spaces")
+    client.delete("spaces", new_ids[:7])
+    with pytest.raises(flashvec.FailedPreconditionError, match="lacks 30 rows"):
+        admin.rollback("spaces")
+    assert_vectors(client, "spaces", new_ids[7:], embed(2, new_ids[7:]))
+    admin.rollback("spaces", allow_missing_upserts=True)
+    assert_vectors(client, "spaces", IDS, VECTORS)
+
+
+def test_rollback_across_a_space_change_needs_no_option_without_upserts(cluster):
+    build_export(cluster, "deletes", IDS, VECTORS)
+    build_export(cluster, "deletes", IDS, embed(2, IDS), allow_space_change=True)
+    cluster.connect().delete("deletes", [7])
+    cluster.run("rollback", "deletes")
+
+
+def test_new_export_of_the_served_tag_leaves_a_pair_of_upserts_complete(cluster):
+    build_export(cluster, "pairs", IDS, VECTORS, model_tag="v1")
+    build_export(cluster, "pairs", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+    client = cluster.connect()
+    client.upsert("pairs", IDS[:20], embed(2, IDS[:20]), model_tag="v2")
+    revision = client.upsert("pairs", IDS[:20], VECTORS[:20], model_tag="v1")
+    build_export(cluster, "pairs", IDS, VECTORS, model_tag="v1", as_of_revision=revision)
+    cluster.run("publish", "pairs", 2)
