@@ -20,6 +20,8 @@ attempt of that read the merged rows as the export, and kept all old vectors.
 A model test found that both comparisons are silent with 40 rows. With `--allow-space-change` and fewer than 128 rows on
 either side, a build therefore assumes another space.
 
+A tag that is not served [continues the space of its latest build](bugs/reused-tag-serves-old-upserts.md), or begins a new one.
+
 Two versions that no build has compared can have one id and different spaces. `publish` refuses that on an index with
 writes.
 

@@ -44,18 +44,3 @@ def test_build_does_not_restore_a_deleted_row_that_another_tag_has_created_again
     assert not client.get("tags", [7], model_tag="v1", timeout=60).found[0]
     build_export(cluster, "tags", IDS, VECTORS, model_tag="v1", allow_missing_upserts=True)
     assert not client.get("tags", [7], model_tag="v1", timeout=60).found[0]
-
-
-@pytest.mark.xfail(
-    reason="every first build of a tag has the same space id", raises=AssertionError, strict=True
-)
-def test_reused_tag_does_not_serve_the_upserts_of_its_deleted_model(cluster):
-    for model in (1, 2):
-        build_export(cluster, "reused", IDS, embed(model, IDS), model_tag=f"v{model}")
-    client = cluster.connect()
-    for model in (1, 2):
-        client.upsert("reused", [7], embed(model, [7], edition=1), model_tag=f"v{model}")
-    cluster.run("unpublish", "reused", model_tag="v2", delete_versions=True)
-    options = {"model_tag": "v2", "as_of_revision": 0, "allow_missing_upserts": True}
-    build_export(cluster, "reused", IDS, embed(3, IDS), **options)
-    assert_vectors(client, "reused", [7], embed(3, [7]), model_tag="v2")

@@ -166,13 +166,102 @@ def test_daily_build_of_a_new_space_keeps_its_upserts(cluster):
 
 
 @pytest.mark.parametrize("row_count", [12, ROW_COUNT])
-def test_version_of_another_space_is_refused_if_it_would_share_the_upserts(cluster, row_count):
+def test_version_of_another_space_is_refused_if_it_would_share_the_upserts(
+    cluster, stop_worker, row_count
+):
     index, ids = f"shared{row_count}", IDS[:row_count]
-    build_export(cluster, index, ids, embed(2, ids), no_publish=True)
-    build_export(cluster, index, ids, embed(1, ids))
+    # Neither of two concurrent builds has a version to compare its input with.
+    stop_worker()
+    for model in (2, 1):
+        path = cluster.directory / f"{index}-{model}.parquet"
+        pq.write_table(pa.table({"id": ids, "embedding": list(embed(model, ids))}), path)
+        options = {"metric": "l2", "k_range": "10:100", "encoding": "raw", "detach": True}
+        cluster.run("build", index, input=path, no_publish=model == 2, **options)
+    cluster.start()
+    for version in (1, 2):
+        cluster.run("attach", index, version)
     cluster.connect().upsert(index, [1], embed(1, [1]))
     error = cluster.run_failing("publish", index, 1, allow_space_change=True)
     assert "receives the upserts of the served version 2" in error
+
+
+def test_first_builds_of_two_models_do_not_share_the_upserts(cluster):
+    build_export(cluster, "first", IDS, embed(2, IDS), no_publish=True)
+    build_export(cluster, "first", IDS, embed(1, IDS))
+    client = cluster.connect()
+    client.upsert("first", [1], embed(1, [1]))
+    assert "lacks 1 rows" in cluster.run_failing("publish", "first", 1, allow_space_change=True)
+    cluster.run("publish", "first", 1, allow_space_change=True, allow_missing_upserts=True)
+    assert_vectors(client, "first", IDS, embed(2, IDS))
+
+
+def build_unpublished_tag(cluster, index, delete_versions):
+    """Serves the tag v1. The unpublished tag v2 has model 2, and upserts of WRITTEN_IDS."""
+    for model in (1, 2):
+        build_export(cluster, index, IDS, embed(model, IDS), model_tag=f"v{model}")
+    client = cluster.connect()
+    for model in (1, 2):
+        vectors = embed(model, WRITTEN_IDS, edition=1)
+        client.upsert(index, WRITTEN_IDS, vectors, model_tag=f"v{model}")
+    cluster.run("unpublish", index, model_tag="v2", delete_versions=delete_versions)
+    return client
+
+
+@pytest.mark.parametrize("delete_versions", [False, True])
+def test_reused_tag_does_not_serve_the_upserts_of_its_earlier_model(cluster, delete_versions):
+    index = f"reused{delete_versions:d}"
+    client = build_unpublished_tag(cluster, index, delete_versions)
+    options = {"model_tag": "v2", "as_of_revision": 0}
+    build = build_export(cluster, index, IDS, embed(3, IDS), check=False, **options)
+    assert "version 3 lacks 40 rows" in build.stderr
+    cluster.run("publish", index, 3, allow_missing_upserts=True)
+    new_id = [ROW_COUNT + 100]
+    client.upsert(index, new_id, embed(3, new_id), model_tag="v2")
+    for _ in range(2):
+        assert_vectors(client, index, [*IDS, *new_id], embed(3, [*IDS, *new_id]), model_tag="v2")
+        assert not client.get(index, WRITTEN_IDS[20:], model_tag="v2", timeout=60).found.any()
+        build_export(cluster, index, IDS, embed(3, IDS), **options)
+
+
+def test_stored_version_does_not_serve_the_upserts_of_a_later_model_of_its_tag(cluster):
+    client = build_unpublished_tag(cluster, "earlier", delete_versions=False)
+    options = {"model_tag": "v2", "as_of_revision": client.get_revision("earlier")}
+    build_export(cluster, "earlier", IDS, embed(3, IDS), **options)
+    client.upsert("earlier", [7], embed(3, [7]), model_tag="v2")
+    cluster.run("unpublish", "earlier", model_tag="v2")
+    cluster.run("publish", "earlier", 2, allow_missing_upserts=True)
+    assert_vectors(client, "earlier", [7], embed(2, [7]), model_tag="v2")
+
+
+def test_unpublished_tag_keeps_the_upserts_of_its_latest_space(cluster):
+    client = build_unpublished_tag(cluster, "latest", delete_versions=False)
+    cluster.run("publish", "latest", 2)
+    revision = client.get_revision("latest")
+    options = {"model_tag": "v2", "as_of_revision": revision}
+    build_export(cluster, "latest", IDS, embed(3, IDS), allow_space_change=True, **options)
+    vectors = embed(3, WRITTEN_IDS, edition=1)
+    client.upsert("latest", WRITTEN_IDS, vectors, model_tag="v2")
+    cluster.run("unpublish", "latest", model_tag="v2")
+    build_export(cluster, "latest", IDS, embed(3, IDS), **options)
+    assert_vectors(client, "latest", WRITTEN_IDS, vectors, model_tag="v2")
+
+
+def test_deleted_tag_counts_its_earlier_upserts_and_keeps_those_of_a_cancelled_build(
+    cluster, stop_worker
+):
+    client = build_unpublished_tag(cluster, "deleted", delete_versions=True)
+    stop_worker()
+    options = {"model_tag": "v2", "as_of_revision": 0}
+    build_export(cluster, "deleted", IDS, embed(2, IDS), detach=True, **options)
+    vectors = embed(2, WRITTEN_IDS, edition=2)
+    client.upsert("deleted", WRITTEN_IDS[:30], vectors[:30], model_tag="v2")
+    cluster.run("cancel", "deleted", 3)
+    cluster.start()
+    build = build_export(cluster, "deleted", IDS, embed(2, IDS), check=False, **options)
+    assert "version 4 lacks 10 rows" in build.stderr
+    client.upsert("deleted", WRITTEN_IDS[30:], vectors[30:], model_tag="v2")
+    cluster.run("publish", "deleted", 4)
+    assert_vectors(client, "deleted", WRITTEN_IDS, vectors, model_tag="v2")
 
 
 def test_added_attribute_is_writable_during_its_build_and_not_erased(cluster, stop_worker):

@@ -1,6 +1,7 @@
 // What writes may contain for a version that is not served yet, so that it need not lack them.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <string>
@@ -16,6 +17,22 @@ namespace flashvec {
 using PendingSchemas = std::map<std::string, WriteSchema, std::less<>>;
 
 PendingSchemas ListPendingSchemas(const pb::IndexRecord& index);
+
+// For a build that has no version number yet: the space id will be that number.
+inline constexpr uint64_t kNewSpaceId = UINT64_MAX;
+
+// The embedding space in which a build from files begins; see pb::BuildSpec.assumed_space_id.
+struct AssumedSpace {
+  uint64_t space_id = 0;
+  // The version with which the build compares its input, or 0.
+  uint64_t version = 0;
+};
+
+// Returns the space of `replaced_version` or, if that is 0, of the latest build of `model_tag`. A
+// tag without a build or version gets a new space, since the log may have the upserts of a deleted
+// tag with its name.
+AssumedSpace ChooseAssumedSpace(const pb::IndexRecord& index, const std::string& model_tag,
+                                uint64_t replaced_version);
 
 // How one of them extends the version against which a call is validated.
 struct PendingTarget {

@@ -21,7 +21,7 @@ absl::Status AddSampledRows(const TaskContext& context, uint32_t key, pb::RowSam
 }
 
 absl::StatusOr<std::string> FindSpaceChangeOfExport(const TaskContext& context,
-                                                    const pb::VersionManifest& served) {
+                                                    const pb::VersionManifest& compared) {
   pb::RowSample sample;
   sample.set_metric(context.spec().metric());
   sample.set_dimension(context.layout().dimension());
@@ -29,7 +29,7 @@ absl::StatusOr<std::string> FindSpaceChangeOfExport(const TaskContext& context,
   RETURN_IF_ERROR(AddSampledRows(context, kRetainedSampleKey, sample));
   const uint64_t revision = context.spec().base_revision();
   ASSIGN_OR_RETURN(std::string evidence,
-                   FindSpaceChange(context.store(), served, sample, revision));
+                   FindSpaceChange(context.store(), compared, sample, revision));
   if (!evidence.empty() || ViewRows(sample).row_count() >= kMinDistributionRowCount ||
       context.spec().requires_served_space()) {
     return evidence;
@@ -38,36 +38,36 @@ absl::StatusOr<std::string> FindSpaceChangeOfExport(const TaskContext& context,
   // They are no reason to refuse a build.
   RETURN_IF_ERROR(AddSampledRows(context, kHiddenSampleKey, sample));
   sample.set_has_explicit_ids(false);
-  return FindSpaceChange(context.store(), served, sample, revision);
+  return FindSpaceChange(context.store(), compared, sample, revision);
 }
 
-absl::StatusOr<uint64_t> CompareWithServedVersion(const TaskContext& context, uint64_t row_count) {
+absl::StatusOr<bool> IsInOtherSpace(const TaskContext& context, uint64_t row_count) {
   const pb::BuildSpec& spec = context.spec();
-  ASSIGN_OR_RETURN(const auto served, ReadManifest(context.store(), spec.served_manifest()));
-  if (served.model_tag() != spec.model_tag()) return 0;
+  if (!context.input().has_snapshot() && !spec.allow_space_change()) return false;
+  ASSIGN_OR_RETURN(const auto compared, ReadManifest(context.store(), spec.space_manifest()));
   if (!context.input().has_snapshot()) {
-    if (!spec.allow_space_change()) return served.space_id();
     ASSIGN_OR_RETURN(const LiveRows rows,
-                     EstimateLiveRows(context.store(), served, spec.base_revision()));
-    const bool can_compare = std::min(row_count, rows.min_count) >= kMinDistributionRowCount;
-    return can_compare ? served.space_id() : spec.version();
+                     EstimateLiveRows(context.store(), compared, spec.base_revision()));
+    return std::min(row_count, rows.min_count) < kMinDistributionRowCount;
   }
-  ASSIGN_OR_RETURN(const std::string evidence, FindSpaceChangeOfExport(context, served));
-  if (evidence.empty()) return context.layout().space_id();
-  if (spec.requires_served_space()) return MakeSpaceChangeError(served.version(), evidence);
-  return spec.version();
+  ASSIGN_OR_RETURN(const std::string evidence, FindSpaceChangeOfExport(context, compared));
+  if (!evidence.empty() && spec.requires_served_space()) {
+    return MakeSpaceChangeError(compared.version(), evidence);
+  }
+  return !evidence.empty();
 }
 
 }  // namespace
 
 absl::StatusOr<uint64_t> ChooseSpaceId(const TaskContext& context, uint64_t row_count) {
-  const uint64_t assumed_id = context.layout().space_id();
-  if (!context.spec().has_served_manifest() || assumed_id == context.spec().version()) {
-    return assumed_id;
-  }
-  const absl::StatusOr<uint64_t> space_id = CompareWithServedVersion(context, row_count);
-  // The publication refuses the version if it lacks upserts as a result.
-  return IsMissingOrDamaged(space_id.status()) ? assumed_id : space_id;
+  const pb::BuildSpec& spec = context.spec();
+  const uint64_t assumed_id =
+      context.input().has_snapshot() ? context.layout().space_id() : spec.assumed_space_id();
+  if (!spec.has_space_manifest() || assumed_id == spec.version()) return assumed_id;
+  const absl::StatusOr<bool> is_in_other_space = IsInOtherSpace(context, row_count);
+  if (IsMissingOrDamaged(is_in_other_space.status())) return assumed_id;
+  RETURN_IF_ERROR(is_in_other_space.status());
+  return *is_in_other_space ? spec.version() : assumed_id;
 }
 
 }  // namespace flashvec

@@ -1,6 +1,6 @@
 // Decides which upserts a build from files merges; see VersionManifest.space_id.
 //
-// The build first assumes the space of the served version. Enough upserts would hide another space
+// The build first assumes BuildSpec.assumed_space_id. Enough upserts would hide another space
 // from the check-space stage, so the pin task after the merge tests the rows of the export itself.
 // If they are in another space, it pins the export again, and the merge is repeated.
 #pragma once

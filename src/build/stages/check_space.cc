@@ -69,6 +69,20 @@ absl::StatusOr<bool> CompareWithServedVersion(TaskContext& context, pb::RowSampl
   return !evidence.empty();
 }
 
+// Gives the version a space id of its own if `sample` is in another space than the stored version
+// of a tag that is not served.
+absl::Status CompareWithStoredVersion(TaskContext& context, const pb::RowSample& sample) {
+  const pb::BuildSpec& spec = context.spec();
+  if (!spec.has_space_manifest() || spec.space_manifest().key() == spec.served_manifest().key()) {
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const auto stored, ReadManifest(context.store(), spec.space_manifest()));
+  ASSIGN_OR_RETURN(const std::string evidence,
+                   FindSpaceChange(context.store(), stored, sample, spec.base_revision()));
+  if (!evidence.empty()) context.summary().mutable_layout()->set_space_id(spec.version());
+  return absl::OkStatus();
+}
+
 absl::Status CheckQueryFile(const TaskContext& context, const pb::RowSample& sample) {
   const pb::BuildSpec& spec = context.spec();
   if (context.layout().query_source() != pb::QUERY_SOURCE_FILE || spec.allow_unrelated_queries()) {
@@ -137,6 +151,10 @@ absl::Status RunCheckSpaceTask(TaskContext& context) {
   // The version may have expired. The publication compares with the one that is served then.
   if (IsMissingOrDamaged(is_other_space.status())) is_other_space = true;
   RETURN_IF_ERROR(is_other_space.status());
+  if (absl::Status status = CompareWithStoredVersion(context, sample);
+      !IsMissingOrDamaged(status)) {
+    RETURN_IF_ERROR(status);
+  }
 
   if (*is_other_space && layout.query_source() == pb::QUERY_SOURCE_LIVE_SAMPLE) {
     layout.set_query_source(pb::QUERY_SOURCE_BASE_VECTORS);

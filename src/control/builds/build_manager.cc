@@ -27,6 +27,7 @@
 #include "util/random_id.h"
 #include "util/release.h"
 #include "util/status_macros.h"
+#include "writelog/pending_schemas.h"
 
 namespace flashvec {
 namespace {
@@ -379,6 +380,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   if (!record.has_base_manifest()) {
     log_entry.set_model_tag(request.model_tag());
     log_entry.set_metric(request.metric());
+    const AssumedSpace space = ChooseAssumedSpace(index, request.model_tag(), replaced_version);
+    log_entry.set_space_id(space.space_id);
+    if (space.version != 0) {
+      *record.mutable_space_manifest() = GetManifestRef(index.versions().at(space.version));
+    }
     for (const std::string& name : request.input_options().attribute_columns()) {
       if (std::ranges::count(replaced_schema.attributes(), name, &v1::AttributeSchema::name) == 0) {
         log_entry.add_added_attributes(name);
@@ -396,6 +402,7 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
                    fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry,
                                           index.last_dropped_version()));
   SetVersion(version, log_entry.object_prefix_id(), record);
+  record.set_assumed_space_id(log_entry.space_id() == kNewSpaceId ? version : log_entry.space_id());
   if (CountLiveQueries(live_queries) > 0) {
     ASSIGN_OR_RETURN(*record.mutable_live_queries(),
                      WriteObject(context_.store, record.object_prefix() + "/live-queries",

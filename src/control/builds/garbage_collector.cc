@@ -155,6 +155,7 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
     if (record.has_manifest()) refs.push_back(record.manifest());
     if (record.has_base_manifest()) refs.push_back(record.base_manifest());
     if (record.has_served_manifest()) refs.push_back(record.served_manifest());
+    if (record.has_space_manifest()) refs.push_back(record.space_manifest());
   }
   absl::Status status = UpdateLiveManifests(refs);
   if (absl::IsUnavailable(status)) return status;

@@ -26,6 +26,7 @@
 #include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/status_macros.h"
+#include "writelog/pending_schemas.h"
 
 namespace flashvec {
 namespace {
@@ -63,12 +64,14 @@ class EtcdFleetManager final : public FleetManager {
       ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
       RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
     }
+    const bool begins_space = build.space_id() == kNewSpaceId;
     const auto reserve = [&](pb::IndexRecord& record) {
       if (!record.build_log().empty() && record.last_dropped_version() != last_dropped_version) {
         return absl::UnavailableError(absl::StrCat("index ", index, " was dropped"));
       }
       record.set_last_reserved_version(record.last_reserved_version() + 1);
       build.set_version(record.last_reserved_version());
+      if (begins_space) build.set_space_id(build.version());
       AppendBuildLogEntry(record, build);
       return CheckRecordCapacity(record, shard_count);
     };

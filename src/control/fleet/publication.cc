@@ -895,6 +895,10 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
     if (record.summary().model_tag() == model_tag) versions.push_back(version);
   }
   for (const uint64_t version : versions) index.mutable_versions()->erase(version);
+  // These entries can outlive the UnpublishedTag, and must not pass their space id to a new build.
+  for (pb::BuildLogEntry& build : *index.mutable_build_log()) {
+    if (build.model_tag() == model_tag) build.clear_model_tag();
+  }
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.clear_last_served_version();
   unpublished.set_last_reserved_version(index.last_reserved_version());
