@@ -320,6 +320,31 @@ def test_upsert_changes_only_the_given_attributes_of_other_tags(cluster):
         cluster.run("rebuild", "shop", model_tag="v1")
 
 
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_build_keeps_a_row_that_another_tag_has_created_again_only_if_its_tag_serves_it(
+    cluster, is_compacted
+):
+    index = f"recreated{is_compacted:d}"
+    build_export(cluster, index, IDS, embed(2, IDS), model_tag="v2")
+    client = cluster.connect()
+
+    def recreate_row(row_id):
+        client.delete(index, [row_id])
+        client.upsert(index, [row_id], embed(2, [row_id], edition=1), model_tag="v2")
+
+    # Only the exports have the vector of this row for the later tag.
+    recreate_row(6)
+    options = {"model_tag": "v1", "check": False}
+    assert "lacks 1 rows" in build_export(cluster, index, IDS, embed(1, IDS), **options).stderr
+    cluster.run("publish", index, 2, allow_missing_upserts=True)
+    recreate_row(7)
+    if is_compacted:
+        cluster.run("rebuild", index, model_tag="v1")
+    for _ in range(2):
+        build_export(cluster, index, IDS, embed(1, IDS), model_tag="v1")
+        assert client.get(index, [6, 7], model_tag="v1", timeout=60).found.tolist() == [True, False]
+
+
 def test_rollback_of_one_tag_does_not_hold_the_canary_job_of_another(cluster, tmp_path):
     for _ in range(2):
         build_export(cluster, "held", IDS, embed(1, IDS), model_tag="v1")

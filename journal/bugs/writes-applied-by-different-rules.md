@@ -13,7 +13,7 @@ compactions, builds, audits, `verify` and the row samples. A compaction projects
 write changes a type. The flag counts only with a negative id, and not in a version with 64-bit ids, so stored logs are
 corrected too. Nodes keep their columnar delta, which the property test compares with the others. One exception remains:
 without `--as-of-revision`, the export may be newer than a delete, so a row that another tag has created again keeps the
-export's vector, unless its own tag has upserted it.
+export's vector, unless its own tag has upserted it or [serves a version without it](recreated-row-keeps-exported-vector.md).
 
 A model test then found that an export that changes a type kept its own, older value where a written one did not
 convert. That now needs an unknown revision too; otherwise the value is null, as on the nodes.

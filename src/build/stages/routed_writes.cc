@@ -9,11 +9,13 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/space/space_change.h"
 #include "build/stages/attribute_types.h"
 #include "build/stages/merge_writes.h"
 #include "build/task/shuffle.h"
 #include "build/task/task_limits.h"
 #include "build/verification/multiset_digest.h"
+#include "storage/objects/row_records.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
@@ -89,12 +91,53 @@ absl::StatusOr<WriteSchema> ReadWriteSchema(const TaskContext& context) {
   return schema;
 }
 
-// An export may have an attribute that the version of an upsert lacked, and keeps its values.
+// An export of unknown revision may be newer than a delete and the upsert for another model that
+// created the row again, and is then the only source of the row's vector. If the model is served,
+// its version decides whether such a row exists. Otherwise the export does, and the publication
+// counts the row as a missing upsert.
 //
-// An export of unknown revision may also be newer than a delete and the upsert for another model
-// that created the row again. It is then the only source of the row's vector.
+// Returns that version, if the revision is unknown.
+absl::StatusOr<std::optional<pb::VersionManifest>> ReadServedVersionOfSpace(
+    const TaskContext& context) {
+  const pb::BuildSpec& spec = context.spec();
+  if (!spec.is_input_revision_unknown() || !spec.has_served_manifest()) return std::nullopt;
+  absl::StatusOr<pb::VersionManifest> served =
+      ReadManifest(context.store(), spec.served_manifest());
+  if (IsMissingOrDamaged(served.status())) return std::nullopt;
+  RETURN_IF_ERROR(served.status());
+  if (served->model_tag() != spec.model_tag() ||
+      served->space_id() != context.layout().space_id()) {
+    return std::nullopt;
+  }
+  return *std::move(served);
+}
+
+// Cancels the deletes of the recreated rows that exist; see ReadServedVersionOfSpace.
+absl::Status RetainRecreatedRows(const TaskContext& context, WriteOverlay& overlay) {
+  std::vector<uint64_t> ids;
+  for (const auto& [id, change] : overlay.changes()) {
+    if (change.kind == pb::WRITE_KIND_DELETE && change.is_recreated && !change.has_upsert) {
+      ids.push_back(id);
+    }
+  }
+  if (ids.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto served, ReadServedVersionOfSpace(context));
+  absl::StatusOr<std::vector<std::string>> records = absl::NotFoundError("no served version");
+  if (served) records = ReadRowRecords(context.store(), *served, ids);
+  // A build must be able to replace a version with lost objects.
+  if (!IsMissingOrDamaged(records.status())) RETURN_IF_ERROR(records.status());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (records.ok() && (*records)[index].empty()) continue;
+    overlay.changes().at(ids[index]).kind = pb::WRITE_KIND_UPDATE;
+  }
+  return absl::OkStatus();
+}
+
+// An export may have an attribute that the version of an upsert lacked, and keeps its values. An
+// upsert for another model sets RowChange::is_recreated up to `max_recreation_revision`.
 void ReplayRecord(const pb::BuildSpec& spec, const pb::WriteRecord& record,
-                  const WriteSchema& schema, const ProjectedWrite& write, WriteOverlay& overlay) {
+                  const WriteSchema& schema, const ProjectedWrite& write,
+                  uint64_t max_recreation_revision, WriteOverlay& overlay) {
   uint32_t kept_mask = 0;
   for (size_t column = 0; column < schema.attributes.size(); ++column) {
     if (std::ranges::count(record.attribute_names(), schema.attributes[column].name) == 0 &&
@@ -106,8 +149,8 @@ void ReplayRecord(const pb::BuildSpec& spec, const pb::WriteRecord& record,
     change.column_mask &= ~kept_mask;
     overlay.AddChange(id, change);
   });
-  if (spec.is_input_revision_unknown() && record.kind() == pb::WRITE_KIND_UPSERT &&
-      write.kind != pb::WRITE_KIND_UPSERT) {
+  if (spec.is_input_revision_unknown() && record.revision() <= max_recreation_revision &&
+      record.kind() == pb::WRITE_KIND_UPSERT && write.kind != pb::WRITE_KIND_UPSERT) {
     std::string_view no_keys;
     const RowChange change{.tuple = ConsumeSetKeys(0, schema.attributes.size(), no_keys),
                            .is_recreated = true};
@@ -127,10 +170,8 @@ absl::Status ProjectOntoExport(const TaskContext& context, WriteOverlay& overlay
     const bool has_values = type != KeyType::kNull && type != KeyType::kEmptyList;
     types.push_back(has_values ? type : GetDefaultAttributeType(context.layout(), column));
   }
+  RETURN_IF_ERROR(RetainRecreatedRows(context, overlay));
   for (auto& [id, change] : overlay.changes()) {
-    if (change.kind == pb::WRITE_KIND_DELETE && change.is_recreated && !change.has_upsert) {
-      change.kind = pb::WRITE_KIND_UPDATE;
-    }
     const std::string tuple = std::exchange(change.tuple, {});
     std::string_view keys = tuple;
     for (int column = 0; column < names.size(); ++column) {
@@ -153,6 +194,9 @@ absl::Status RunRouteWritesTask(TaskContext& context) {
   pb::TaskSummary& summary = context.summary();
   *summary.mutable_layout() = layout;
   ASSIGN_OR_RETURN(const WriteSchema schema, ReadWriteSchema(context));
+  ASSIGN_OR_RETURN(const auto served, ReadServedVersionOfSpace(context));
+  // The id index of the served version does not reflect a later delete.
+  const uint64_t max_recreation_revision = served ? served->base_revision() : UINT64_MAX;
   const auto fits_element_type = [&](float value) {
     return CanRepresent(static_cast<ElementType>(layout.element_type()), value);
   };
@@ -176,7 +220,7 @@ absl::Status RunRouteWritesTask(TaskContext& context) {
   const auto route_record = [&](const pb::WriteRecord& record) {
     const ProjectedWrite write = ProjectRecord(record, schema);
     summary.set_has_signed_writes(summary.has_signed_writes() || write.has_signed_ids);
-    ReplayRecord(spec, record, schema, write, overlay);
+    ReplayRecord(spec, record, schema, write, max_recreation_revision, overlay);
     if (overlay.changes().size() >= kMaxCombinedIdCount) {
       RETURN_IF_ERROR(send_changes(record.revision()));
     }
