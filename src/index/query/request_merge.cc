@@ -122,20 +122,33 @@ MergedResult SelectUnionRows(const QueryPlan& plan, size_t count) {
   return result;
 }
 
-void ReduceDistances(std::span<const VectorResults> vectors, RequestAnswer& answer) {
+void ReduceDistances(std::span<const VectorResults> vectors, const GroupCap& cap,
+                     RequestAnswer& answer) {
   std::vector<Neighbor> rows;
   IdTable ids;
   for (const VectorResults& vector : vectors) {
+    std::vector<size_t> indices = vector.answer_indices;
+    indices.insert(indices.end(), vector.capped_indices.begin(), vector.capped_indices.end());
     std::vector<uint64_t> own_ids;
-    own_ids.reserve(vector.answer_indices.size());
-    for (const size_t index : vector.answer_indices) own_ids.push_back(vector.results->ids[index]);
+    own_ids.reserve(indices.size());
+    for (const size_t index : indices) own_ids.push_back(vector.results->ids[index]);
     ids.Assign(own_ids);
     for (size_t i = 0; const float reduction : FindReductions(*vector.plan, ids)) {
-      const float distance = vector.results->distances[vector.answer_indices[i]] - reduction;
+      const float distance = vector.results->distances[indices[i]] - reduction;
       rows.push_back({static_cast<float>(distance + vector.distance_offset), own_ids[i++]});
     }
   }
   std::ranges::sort(rows);
+  if (answer.capped_count > 0) {
+    // Each group keeps its number of rows, so the answer keeps its size.
+    absl::flat_hash_map<std::string_view, size_t> row_counts(answer.ids.size());
+    size_t kept_count = 0;
+    for (const Neighbor& row : rows) {
+      const std::string_view key = cap.get_group_key(row.id);
+      if (key.empty() || ++row_counts[key] <= cap.max_row_count) rows[kept_count++] = row;
+    }
+    rows.resize(kept_count);
+  }
   std::ranges::transform(rows, answer.ids.begin(), &Neighbor::id);
   std::ranges::transform(rows, answer.distances.begin(), &Neighbor::distance);
 }
@@ -145,6 +158,7 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
   for (VectorResults& vector : vectors) {
     vector.depth = vector.answer_count = 0;
     vector.answer_indices.clear();
+    vector.capped_indices.clear();
   }
   answer.ids.clear();
   answer.distances.clear();
@@ -169,6 +183,7 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
     if (!is_new(entry.id)) continue;
     if ((has_cap || has_errors) && add_row(entry) >= (has_cap ? cap.max_row_count : 1)) {
       ++answer.capped_count;
+      entry.vector->capped_indices.push_back(entry.index);
       continue;
     }
     ++entry.vector->answer_count;

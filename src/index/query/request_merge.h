@@ -26,6 +26,8 @@ struct VectorResults {
   // `results`.
   size_t answer_count = 0;
   std::vector<size_t> answer_indices;
+  // The positions of the rows that the cap has removed.
+  std::vector<size_t> capped_indices;
   // Twice the mean rank of those rows, over `depth`; from 1 to 2. A scan misses its deepest rows
   // most often, and a cap may leave mainly those. They need the lists of this multiple of the
   // depth.
@@ -63,7 +65,9 @@ void MergeVectorResults(std::span<VectorResults> vectors, size_t k, const GroupC
                         RequestAnswer& answer);
 
 // Lowers the distances of that `answer` to the smallest to any of QuerySpec::request_vectors, and
-// orders its rows by them. The `results` of `vectors` are the candidates of their plans.
-void ReduceDistances(std::span<const VectorResults> vectors, RequestAnswer& answer);
+// orders its rows by them. `cap` chooses again by those distances, among the rows of the answer and
+// those that it has removed. The `results` of `vectors` are the candidates of their plans.
+void ReduceDistances(std::span<const VectorResults> vectors, const GroupCap& cap,
+                     RequestAnswer& answer);
 
 }  // namespace flashvec

@@ -124,7 +124,10 @@ void RequestPlan::EnterNextStep() {
 void RequestPlan::FinishAnswer() {
   if (!MergesResults()) return MergeResults();
   if (request_.vector_count == 1 || exceeds_depth_limit_) return;
-  if (request_.k_per_vector == 0) ReduceDistances(vector_results_, answer_);
+  if (request_.k_per_vector == 0) {
+    const auto get_group_key = [this](uint64_t id) { return attributes_.GetKey(id, 0); };
+    ReduceDistances(vector_results_, {request_.max_per_group, get_group_key}, answer_);
+  }
   if (metric_ == kInnerProduct) return;
   // An estimated reduction can exceed the distance.
   for (float& distance : answer_.distances) distance = std::max(distance, 0.0F);
