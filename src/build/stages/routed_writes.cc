@@ -122,14 +122,16 @@ absl::Status RetainRecreatedRows(const TaskContext& context, WriteOverlay& overl
   }
   if (ids.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto served, ReadServedVersionOfSpace(context));
-  absl::StatusOr<std::vector<std::string>> records = absl::NotFoundError("no served version");
-  if (served) records = ReadRowRecords(context.store(), *served, ids);
-  // A build must be able to replace a version with lost objects.
-  if (!IsMissingOrDamaged(records.status())) RETURN_IF_ERROR(records.status());
-  for (size_t index = 0; index < ids.size(); ++index) {
-    if (records.ok() && (*records)[index].empty()) continue;
-    overlay.changes().at(ids[index]).kind = pb::WRITE_KIND_UPDATE;
+  const auto retain_row = [&](uint64_t id, std::string_view /*record*/) {
+    overlay.changes().at(id).kind = pb::WRITE_KIND_UPDATE;
+    return absl::OkStatus();
+  };
+  if (served && !served->id_index().buckets().empty()) {
+    absl::Status status = ReadRowRecords(context.store(), *served, ids, retain_row);
+    // A build must be able to replace a version with lost objects.
+    if (!IsMissingOrDamaged(status)) return status;
   }
+  for (const uint64_t id : ids) RETURN_IF_ERROR(retain_row(id, ""));
   return absl::OkStatus();
 }
 

@@ -18,10 +18,9 @@
 #include "control/fleet/publication.h"
 #include "index/attributes/attribute_dictionary.h"
 #include "index/attributes/key_conversion.h"
-#include "index/id_index/id_pages.h"
 #include "index/id_index/row_record.h"
+#include "storage/objects/row_records.h"
 #include "storage/objects/version_files.h"
-#include "util/parallel.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
 #include "writelog/row_change.h"
@@ -38,7 +37,6 @@ constexpr size_t kFirstSegmentCount = 1024;
 constexpr uint64_t kFirstLogBytes = uint64_t{16} << 20;
 constexpr size_t kGrowthFactor = 8;
 constexpr size_t kMaxScale = kGrowthFactor * kGrowthFactor;
-constexpr size_t kLookupThreadCount = 32;
 // Four times the squared relative error of float16, which the id index may store.
 constexpr double kMaxSquaredRoundingError = 0x1p-20;
 constexpr double kMaxFalseRefusalProbability = 1e-3;
@@ -191,55 +189,18 @@ class RowHistory {
   bool is_deleted_ = false;
 };
 
-// `ids` have the same home page. Omits the absent ones.
-absl::Status ReadPageRows(ObjectStore& store, const pb::VersionManifest& manifest,
-                          const Codec& codec, std::span<const uint64_t> ids,
-                          absl::FunctionRef<void(uint64_t id, RowValues)> consume) {
-  const ListId home_page = FindHomePage(manifest, ids.front());
-  std::vector<std::string> pages;
-  for (const uint64_t id : ids) {
-    IdLookup lookup(id);
-    for (ListId page_id = home_page;; ++page_id.index) {
-      if (page_id.index >= GetPartitionOrBucket(manifest, page_id.partition).list_count()) {
-        return absl::DataLossError("the last page of a bucket of the id index is full");
-      }
-      const size_t page = page_id.index - home_page.index;
-      if (page == pages.size()) {
-        ASSIGN_OR_RETURN(pages.emplace_back(),
-                         ReadLists(store, manifest, codec, page_id, /*list_count=*/1));
-      }
-      if (lookup.AddPage(pages[page])) break;
-    }
-    const std::string record = lookup.TakeRecord();
-    if (record.empty()) continue;
-    ASSIGN_OR_RETURN(DecodedRow row, DecodeRowRecord(record, manifest.dimension()));
-    consume(id, CreateRowValues(manifest, pb::WRITE_KIND_UPSERT, std::move(row.vector), row.tuple,
-                                UINT32_MAX));
-  }
-  return absl::OkStatus();
-}
-
 // Has an entry for each of `ids`, which are distinct.
 absl::StatusOr<absl::flat_hash_map<uint64_t, RowValues>> ReadStoredRows(
     ObjectStore& store, const pb::VersionManifest& manifest, std::span<const uint64_t> ids) {
   absl::flat_hash_map<uint64_t, RowValues> rows;
   for (const uint64_t id : ids) rows[id];
-  if (manifest.id_index().buckets().empty()) return rows;
-  ASSIGN_OR_RETURN(const Codec codec, Codec::FromProto(manifest.codec()));
-  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, std::vector<uint64_t>> ids_by_page;
-  for (const uint64_t id : ids) {
-    const ListId page = FindHomePage(manifest, id);
-    ids_by_page[{page.partition, page.index}].push_back(id);
-  }
-  std::vector<std::span<const uint64_t>> groups;
-  for (const auto& [page, page_ids] : ids_by_page) groups.emplace_back(page_ids);
-  std::vector<absl::Status> statuses(groups.size());
-  RunInParallel(groups.size(), kLookupThreadCount, [&](size_t index) {
-    statuses[index] =
-        ReadPageRows(store, manifest, codec, groups[index],
-                     [&](uint64_t id, RowValues row) { rows.at(id) = std::move(row); });
-  });
-  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  const auto decode_row = [&](uint64_t id, std::string_view record) -> absl::Status {
+    ASSIGN_OR_RETURN(DecodedRow row, DecodeRowRecord(record, manifest.dimension()));
+    rows.at(id) = CreateRowValues(manifest, pb::WRITE_KIND_UPSERT, std::move(row.vector), row.tuple,
+                                  UINT32_MAX);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(ReadRowRecords(store, manifest, ids, decode_row));
   return rows;
 }
 
