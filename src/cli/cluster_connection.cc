@@ -111,6 +111,14 @@ absl::StatusOr<pb::IndexSchema> ClusterConnection::ReadSchema(const std::string&
       "the leading controller runs an earlier release than this command; upgrade it first");
 }
 
+absl::StatusOr<pb::IndexSchema> ClusterConnection::ReadVersionSchema(const std::string& index,
+                                                                     uint64_t version) const {
+  pb::GetSchemaRequest request;
+  request.set_index(index);
+  request.set_version(version);
+  return Call(&pb::SchemaService::Stub::GetSchema, request);
+}
+
 absl::StatusOr<StoredVersion> ClusterConnection::OpenVersion(
     const VersionSelector& selector) const {
   RETURN_IF_ERROR(RequireSetting(!config_.store.uri.empty(), "store.uri"));

@@ -50,6 +50,7 @@ class ClusterConnection {
 
   const Config& config() const { return config_; }
   const Security& security() const { return *security_; }
+  const std::shared_ptr<const Security>& shared_security() const { return security_; }
 
   // Calls a method of the leading controller; see LeaderChannel::Call.
   template <typename Stub, typename Request, typename Response>
@@ -71,6 +72,8 @@ class ClusterConnection {
   // Needs no access to the object store; see pb::SchemaService.
   absl::StatusOr<pb::IndexSchema> ReadSchema(const std::string& index,
                                              const std::string& model_tag) const;
+  absl::StatusOr<pb::IndexSchema> ReadVersionSchema(const std::string& index,
+                                                    uint64_t version) const;
   absl::StatusOr<StoredVersion> OpenVersion(const VersionSelector& selector) const;
 
   // The configured addresses or, if there are none, those that the controller knows.

@@ -69,7 +69,7 @@ class ElectedController final : public Controller {
         admin_service_(CreateAdminService(
             fleet_, log_leader_, std::bind_front(&ElectedController::Publish, this),
             [this] { return dependencies_.GetWarnings(); }, *security_)),
-        schema_service_(CreateSchemaService(fleet_, *store_, *security_)),
+        schema_service_(CreateSchemaService(fleet_, log_leader_, *store_, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
         worker_service_(CreateWorkerService(builds_, *security_)),
         log_service_(CreateLogService(log_leader_, *security_)) {}

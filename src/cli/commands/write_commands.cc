@@ -13,6 +13,7 @@
 #include "bench/row_writer.h"
 #include "cli/commands/id_arguments.h"
 #include "cli/commands/input_validation.h"
+#include "cli/commands/repeated_write.h"
 #include "cli/commands/write_arguments.h"
 #include "rpc/write_limits.h"
 #include "util/hash.h"
@@ -131,8 +132,7 @@ absl::StatusOr<uint64_t> SkipRows(WriteOperation operation, const WriteArguments
 
 PendingCall StartCall(Client& client, WriteOperation operation, const WriteArguments& arguments,
                       const RowSource& source, uint64_t first_row, const VectorBatch& rows) {
-  const std::string request_id =
-      arguments.request_id + (first_row == 0 ? "" : absl::StrCat("/", first_row));
+  const std::string request_id = FormatCallRequestId(arguments.request_id, first_row);
   const WriteBatch batch{
       .index = arguments.index,
       .model_tag = arguments.model_tag,
@@ -262,15 +262,13 @@ absl::StatusOr<CommandResult> WriteRows(const ClusterConnection& cluster, WriteO
   return result;
 }
 
-template <WriteOperation kOperation>
-absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
-                                           const WriteArguments& arguments) {
-  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+absl::StatusOr<CommandResult> WriteFiles(const ClusterConnection& cluster, pb::WriteKind kind,
+                                         const WriteArguments& arguments) {
   ASSIGN_OR_RETURN(pb::IndexSchema schema,
                    cluster.ReadSchema(arguments.index, arguments.model_tag));
   ASSIGN_OR_RETURN(WriteInputOptions options,
                    ResolveWriteInput(cluster.config(), arguments.input, schema));
-  if (kOperation == WriteOperation::kUpdate) options.dimension = 0;
+  if (kind == pb::WRITE_KIND_UPDATE) options.dimension = 0;
   ASSIGN_OR_RETURN(WriteInput input, WriteInput::Open(options));
   if (const uint64_t expected_count =
           arguments.input.expected_row_count.value_or(input.row_count());
@@ -278,15 +276,24 @@ absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
     return absl::InvalidArgumentError(absl::StrFormat(
         "the input has %d rows, but --expected-rows is %d", input.row_count(), expected_count));
   }
-  const pb::WriteKind kind =
-      kOperation == WriteOperation::kUpdate ? pb::WRITE_KIND_UPDATE : pb::WRITE_KIND_UPSERT;
+  const WriteOperation operation =
+      kind == pb::WRITE_KIND_UPDATE ? WriteOperation::kUpdate : WriteOperation::kUpsert;
   RETURN_IF_ERROR(ValidateWriteInput(kind, std::move(schema), input));
   ASSIGN_OR_RETURN(CommandResult result,
-                   WriteRows(cluster, kOperation, arguments,
+                   WriteRows(cluster, operation, arguments,
                              {input.row_count(), input.attribute_names(),
                               std::bind_front(&WriteInput::ReadRows, &input)}));
   result.json["attribute_columns"] = input.attribute_names();
   return result;
+}
+
+template <pb::WriteKind kKind>
+absl::StatusOr<CommandResult> RunFileWrite(const GlobalOptions& global,
+                                           const WriteArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  return ResolveRepeatedWrite(cluster,
+                              {kKind, arguments.index, arguments.model_tag, arguments.request_id},
+                              arguments.input, WriteFiles(cluster, kKind, arguments));
 }
 
 absl::StatusOr<CommandResult> RunDelete(const GlobalOptions& global,
@@ -327,9 +334,9 @@ void AddCallOptions(CLI::App& command, WriteArguments& arguments) {
 
 void AddWriteCommands(CommandLine& command_line) {
   auto upsert = command_line.AddCommand("upsert", "Insert or replace rows",
-                                        RunFileWrite<WriteOperation::kUpsert>);
+                                        RunFileWrite<pb::WRITE_KIND_UPSERT>);
   auto update = command_line.AddCommand("update", "Set attributes of rows",
-                                        RunFileWrite<WriteOperation::kUpdate>);
+                                        RunFileWrite<pb::WRITE_KIND_UPDATE>);
   for (auto [command, arguments] : {upsert, update}) {
     AddCallOptions(command, arguments);
     AddWriteInputOptions(command, arguments.input);

@@ -1,6 +1,8 @@
 #include "control/fleet/schema_service.h"
 
 #include <algorithm>
+#include <chrono>
+#include <future>
 #include <string>
 
 #include <absl/strings/str_cat.h>
@@ -15,6 +17,8 @@
 
 namespace flashvec {
 namespace {
+
+constexpr auto kLookupTimeout = std::chrono::seconds(10);
 
 // Returns the loaded version against which a node validates the writes for `pending_tag`, or 0.
 uint64_t FindVersionForPendingTag(const pb::IndexRecord& index, const std::string& pending_tag) {
@@ -52,21 +56,51 @@ v1::VersionSummary SummarizeSchema(const WriteSchema& schema) {
 
 class SchemaService final : public pb::SchemaService::Service {
  public:
-  SchemaService(const LeaderScoped<FleetManager>& fleet, ObjectStore& store,
-                const Security& security)
-      : fleet_(fleet), store_(store), security_(security) {}
+  SchemaService(const LeaderScoped<FleetManager>& fleet, const LeaderScoped<LogLeader>& log_leader,
+                ObjectStore& store, const Security& security)
+      : fleet_(fleet), log_leader_(log_leader), store_(store), security_(security) {}
 
   grpc::Status GetSchema(grpc::ServerContext* context, const pb::GetSchemaRequest* request,
                          pb::IndexSchema* response) override {
     return ToGrpcStatus(ReadSchema(*context, *request, *response));
   }
 
+  grpc::Status FindWrite(grpc::ServerContext* context, const pb::FindWriteRequest* request,
+                         pb::FindWriteResponse* response) override {
+    const absl::StatusOr<uint64_t> revision = FindRevision(*context, *request);
+    response->set_revision(revision.value_or(0));
+    return ToGrpcStatus(revision.status());
+  }
+
  private:
+  absl::StatusOr<uint64_t> FindRevision(const grpc::ServerContext& context,
+                                        const pb::FindWriteRequest& request) const {
+    RETURN_IF_ERROR(AuthorizeCall(security_, context, Role::kQuery));
+    ASSIGN_OR_RETURN(const std::shared_ptr<FleetManager> fleet, fleet_.Get());
+    ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet->ReadIndexRecord(request.index()));
+    // A lookup must not create the log.
+    if (!index.has_writes()) return absl::NotFoundError("the index has no writes");
+    ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> leader, log_leader_.Get());
+    pb::AppendRequest lookup;
+    lookup.set_is_lookup(true);
+    lookup.set_index(request.index());
+    lookup.set_id_hash(request.id_hash());
+    lookup.set_encoding_hash(request.encoding_hash());
+    lookup.set_timeout_us(std::chrono::microseconds(kLookupTimeout).count());
+    const auto promise = std::make_shared<std::promise<absl::StatusOr<uint64_t>>>();
+    std::future<absl::StatusOr<uint64_t>> revision = promise->get_future();
+    leader->StartAppend(std::move(lookup),
+                        [promise](const auto& result) { promise->set_value(result); });
+    if (revision.wait_for(kLookupTimeout) == std::future_status::ready) return revision.get();
+    return absl::UnavailableError("the write log has not answered the lookup of a request id");
+  }
+
   absl::Status ReadSchema(const grpc::ServerContext& context, const pb::GetSchemaRequest& request,
                           pb::IndexSchema& schema) const {
     RETURN_IF_ERROR(AuthorizeCall(security_, context, Role::kQuery));
     ASSIGN_OR_RETURN(const std::shared_ptr<FleetManager> fleet, fleet_.Get());
     ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet->ReadIndexRecord(request.index()));
+    if (request.version() != 0) return ReadVersion(index, request.version(), schema);
     const PendingSchemas pending_schemas = ListPendingSchemas(index);
     uint64_t version = FindServedVersion(index, request.model_tag());
     if (version == 0 && !request.model_tag().empty() &&
@@ -79,9 +113,8 @@ class SchemaService final : public pb::SchemaService::Service {
                                                         " does not serve the model tag \"",
                                                         request.model_tag(), "\""));
     }
+    RETURN_IF_ERROR(ReadVersion(index, version, schema));
     pb::VersionManifest& manifest = *schema.mutable_manifest();
-    ASSIGN_OR_RETURN(manifest, ReadManifest(store_, GetManifestRef(index.versions().at(version))));
-    ClearLists(manifest);
     const auto pending =
         pending_schemas.find(schema.is_tag_pending() ? request.model_tag() : manifest.model_tag());
     if (pending != pending_schemas.end()) {
@@ -89,6 +122,18 @@ class SchemaService final : public pb::SchemaService::Service {
     }
     if (!schema.is_tag_pending()) return absl::OkStatus();
     return SetPendingColumns(index, request.model_tag(), *manifest.mutable_source());
+  }
+
+  absl::Status ReadVersion(const pb::IndexRecord& index, uint64_t version,
+                           pb::IndexSchema& schema) const {
+    const auto entry = index.versions().find(version);
+    if (entry == index.versions().end()) {
+      return absl::NotFoundError(absl::StrCat("index ", index.name(), " has no version ", version));
+    }
+    pb::VersionManifest& manifest = *schema.mutable_manifest();
+    ASSIGN_OR_RETURN(manifest, ReadManifest(store_, GetManifestRef(entry->second)));
+    ClearLists(manifest);
+    return absl::OkStatus();
   }
 
   // The embedding column of another tag has the vectors of another model.
@@ -108,6 +153,7 @@ class SchemaService final : public pb::SchemaService::Service {
   }
 
   const LeaderScoped<FleetManager>& fleet_;
+  const LeaderScoped<LogLeader>& log_leader_;
   ObjectStore& store_;
   const Security& security_;
 };
@@ -115,8 +161,9 @@ class SchemaService final : public pb::SchemaService::Service {
 }  // namespace
 
 std::unique_ptr<grpc::Service> CreateSchemaService(const LeaderScoped<FleetManager>& fleet,
+                                                   const LeaderScoped<LogLeader>& log_leader,
                                                    ObjectStore& store, const Security& security) {
-  return std::make_unique<SchemaService>(fleet, store, security);
+  return std::make_unique<SchemaService>(fleet, log_leader, store, security);
 }
 
 }  // namespace flashvec
