@@ -51,11 +51,11 @@ def read_attributes(cluster, ids, index="items"):
     return {name: list(values) for name, values in rows.attributes.items()}
 
 
-def post_json(cluster, method, body):
+def post_json(cluster, method, body, index="items"):
     """Parses every number of the response as a float64, as JavaScript does."""
     address = cluster.read_config("node0")["node"]["http_address"]
     request = urllib.request.Request(
-        f"http://{address}/v1/indexes/items/{method}",
+        f"http://{address}/v1/indexes/{index}/{method}",
         json.dumps(body).encode(),
         {"Content-Type": "application/json"},
     )
@@ -207,18 +207,7 @@ def test_float_attribute_comes_from_partition_directories(cluster, tmp_path):
     assert read_attributes(cluster, [0, 1, 2], "ratings") == {"rating": [4.5, 4, 1e-7]}
 
 
-@pytest.mark.parametrize(
-    "interface",
-    [
-        "python",
-        pytest.param(
-            "command",
-            marks=pytest.mark.xfail(
-                reason="JSON has no form for such bytes", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("interface", ["python", "command"])
 def test_bytes_that_are_not_utf8_can_be_written_back(cluster, tmp_path, interface):
     options = write_export(tmp_path / "a.parquet", digest=pa.array([b"\xff\x01"]))
     cluster.run("build", interface, **options)
@@ -230,3 +219,21 @@ def test_bytes_that_are_not_utf8_can_be_written_back(cluster, tmp_path, interfac
         cluster.run("get", interface, 0, output=tmp_path / "rows.jsonl")
         cluster.run("upsert", interface, input=tmp_path / "rows.jsonl")
     assert read_attributes(cluster, [0], interface) == read_attributes(cluster, [1], interface)
+
+
+def test_json_has_the_same_strings_as_python_for_bytes_that_are_not_utf8(cluster, tmp_path):
+    digests = [b"\xff\x01", b'"\xc3\xa9\xc3', b"\xed\xb2\x80", "\ufffd".encode()]
+    cluster.run("build", "bytes", **write_export(tmp_path / "a.parquet", digest=pa.array(digests)))
+    expected_strings = [digest.decode(errors="surrogateescape") for digest in digests]
+    ids = [0, 1, 2, 3]
+    assert read_attributes(cluster, ids, "bytes")["digest"] == expected_strings
+    response = post_json(cluster, "get", {"ids": ids}, "bytes")
+    assert response["attributes"]["digest"] == expected_strings
+    rows = cluster.run_json("get", "bytes", *ids)["rows"]
+    assert [row["attributes"]["digest"] for row in rows] == expected_strings
+    np.save(tmp_path / "queries.npy", VECTORS[:4])
+    options = {"queries": tmp_path / "queries.npy", "k": 1, "timeout_ms": 60_000}
+    lines = cluster.run(
+        "search", "bytes", return_attributes="digest", **options
+    ).stdout.splitlines()
+    assert [json.loads(line)["attributes"]["digest"][0] for line in lines] == expected_strings

@@ -12,6 +12,7 @@
 
 #include "index/kernels/simd_target.h"
 #include "index/types.h"
+#include "serve/json/json_string.h"
 #include "util/release.h"
 #include "util/utf8.h"
 
@@ -24,7 +25,7 @@ constexpr std::string_view kLayoutCharacters = "\n\t";
 absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print_json) {
   if (!result.ok()) return result.status();
   if (print_json && !result->json.is_null()) {
-    std::cout << result->json.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
+    std::cout << FormatJson(result->json, /*indent=*/2) << '\n';
   } else {
     std::cout << EscapeUnprintableBytes(result->text, kLayoutCharacters);
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <simdjson.h>
 
@@ -40,6 +41,24 @@ struct AttributeField {
   std::string default_key;
 };
 
+// The surrogates U+DC80 to U+DCFF stand for bytes that are not UTF-8, as in the output of `get`.
+absl::StatusOr<std::string> DecodeEscapedBytesKey(simdjson::dom::array parts) {
+  std::string bytes;
+  for (size_t index = 0; const simdjson::dom::element part : parts) {
+    std::string_view text;
+    const bool is_string = part.get(text) == simdjson::SUCCESS;
+    if (is_string && index++ % 2 == 0) {
+      bytes += text;
+    } else if (uint32_t code = 0;
+               absl::SimpleAtoi(text, &code) && code >= 0xdc80 && code <= 0xdcff) {
+      bytes += static_cast<char>(code & 0xff);
+    } else {
+      return absl::InvalidArgumentError("the string has an unpaired surrogate, which UTF-8 lacks");
+    }
+  }
+  return MakeStringKey(bytes);
+}
+
 absl::StatusOr<std::string> DecodeScalarKey(simdjson::dom::element value) {
   if (value.is_null()) return std::string();
   if (value.is_bool()) return MakeBooleanKey(value.get_bool().value_unsafe());
@@ -49,8 +68,8 @@ absl::StatusOr<std::string> DecodeScalarKey(simdjson::dom::element value) {
     return MakeFloatKey(number);
   }
   if (const auto text = GetRewrittenNumber(value)) return ParseDecimalKey(*text);
-  if (value[kJsonInvalidStringKey].is_string()) {
-    return absl::InvalidArgumentError("the string has an unpaired surrogate, which UTF-8 lacks");
+  if (simdjson::dom::array parts; value[kJsonInvalidStringKey].get(parts) == simdjson::SUCCESS) {
+    return DecodeEscapedBytesKey(parts);
   }
   return absl::InvalidArgumentError(absl::StrCat(
       "the value is ", value.is_number() ? simdjson::minify(value) : "nested",

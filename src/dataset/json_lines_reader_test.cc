@@ -66,6 +66,10 @@ TEST_F(JsonLinesReaderTest, ReadsAnAttributeExactlyOrRefusesIt) {
     }
     EXPECT_THAT(read_price("1000000000000000000001"), IsInvalid("more digits"));
     EXPECT_THAT(read_price(R"("a\ud83d")"), IsInvalid("unpaired surrogate"));
+    EXPECT_THAT(read_price(R"("\udc7f")"), IsInvalid("unpaired surrogate"));
+    EXPECT_EQ(
+        read_price(R"("\udcff\"\ud83d\udc80\udc80")").value().attribute_tuples.at(0).substr(1),
+        MakeStringKey("\xff\"\U0001f480\x80"));
   }
 }
 

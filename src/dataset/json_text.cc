@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <vector>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 
 #include "dataset/id_value.h"
@@ -18,10 +20,14 @@ constexpr size_t kUnicodeEscapeBytes = 6;
 constexpr uint32_t kFirstHighSurrogate = 0xd800;
 constexpr uint32_t kFirstLowSurrogate = 0xdc00;
 
-bool StartsWithSurrogate(std::string_view text, uint32_t first_code) {
+// Returns 0 unless `text` starts with the escape of a code point.
+uint32_t ParseUnicodeEscape(std::string_view text) {
   uint32_t code = 0;
-  return text.starts_with("\\u") && absl::SimpleHexAtoi(text.substr(2, 4), &code) &&
-         code / 1024 == first_code / 1024;
+  return text.starts_with("\\u") && absl::SimpleHexAtoi(text.substr(2, 4), &code) ? code : 0;
+}
+
+bool StartsWithSurrogate(std::string_view text, uint32_t first_code) {
+  return ParseUnicodeEscape(text) / 1024 == first_code / 1024;
 }
 
 // `json` starts with a backslash. Returns an empty string for an unpaired surrogate.
@@ -40,22 +46,30 @@ std::string_view ConsumeEscape(std::string_view& json) {
 
 // `json` starts with a double quote.
 std::string ConsumeString(std::string_view& json) {
-  std::string result = "\"";
+  std::vector<std::string> parts = {"\""};
+  std::vector<uint32_t> surrogates;
   json.remove_prefix(1);
-  bool is_valid = true;
   while (!json.empty() && json[0] != '"') {
-    if (json[0] == '\\') {
-      const std::string_view escape = ConsumeEscape(json);
-      is_valid &= !escape.empty();
-      result.append(escape.empty() ? "\\ufffd" : escape);
-    } else {
-      result.push_back(json[0]);
+    const std::string_view rest = json;
+    if (json[0] != '\\') {
+      parts.back().push_back(json[0]);
       json.remove_prefix(1);
+    } else if (const std::string_view escape = ConsumeEscape(json); !escape.empty()) {
+      parts.back().append(escape);
+    } else {
+      surrogates.push_back(ParseUnicodeEscape(rest));
+      parts.emplace_back();
     }
   }
-  if (absl::ConsumePrefix(&json, "\"")) result.push_back('"');
-  if (is_valid || absl::StripLeadingAsciiWhitespace(json).starts_with(':')) return result;
-  return absl::StrCat("{\"", kJsonInvalidStringKey, "\":", result, "}");
+  if (absl::ConsumePrefix(&json, "\"")) parts.back().push_back('"');
+  if (surrogates.empty() || absl::StripLeadingAsciiWhitespace(json).starts_with(':')) {
+    return absl::StrJoin(parts, "\\ufffd");
+  }
+  std::string result = absl::StrCat("{\"", kJsonInvalidStringKey, "\":[", parts[0]);
+  for (size_t index = 0; index < surrogates.size(); ++index) {
+    absl::StrAppend(&result, "\",\"", surrogates[index], "\",\"", parts[index + 1]);
+  }
+  return result + "]}";
 }
 
 std::string RewriteLiteral(std::string_view literal) {

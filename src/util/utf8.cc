@@ -11,6 +11,10 @@ namespace flashvec {
 
 bool IsValidUtf8(std::string_view text) { return utf8_range::IsStructurallyValid(text); }
 
+size_t CountValidUtf8Bytes(std::string_view text) {
+  return utf8_range::SpanStructurallyValid(text);
+}
+
 std::string EscapeUnprintableBytes(std::string_view text, std::string_view kept_characters) {
   std::string result;
   size_t valid_size = 0;

@@ -13,6 +13,8 @@ namespace flashvec {
 inline constexpr size_t kMaxSanitizedMessageBytes = 2048;
 
 bool IsValidUtf8(std::string_view text);
+// The size of the longest prefix of `text` that is valid UTF-8.
+size_t CountValidUtf8Bytes(std::string_view text);
 
 // Returns `text` as one line of valid UTF-8 that a terminal does not interpret. Invalid bytes and
 // control characters, except those in `kept_characters`, become escapes such as "\xHH" and "\n".

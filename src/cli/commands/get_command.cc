@@ -13,6 +13,7 @@
 #include "cli/output/attribute_output.h"
 #include "dataset/file_format.h"
 #include "rpc/write_limits.h"
+#include "serve/json/json_string.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -20,7 +21,7 @@ namespace {
 
 struct GetArguments {
   VersionSelector selector;
-  IdArguments ids{.trusts_lone_id_column = true};
+  IdArguments ids;
   std::filesystem::path output;
   uint64_t min_revision = 0;
   double timeout_ms = 30'000;
@@ -85,7 +86,7 @@ absl::StatusOr<CommandResult> RunGet(const GlobalOptions& global, const GetArgum
     RETURN_IF_ERROR(absl::Status(static_cast<absl::StatusCode>(result.code), result.error_message));
     found_count += std::ranges::count(result.found, 1);
     ConvertRows(part, result, [&](Json row) {
-      const std::string line = row.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+      const std::string line = FormatJson(row) + '\n';
       if (file.is_open()) {
         file << line;
       } else {

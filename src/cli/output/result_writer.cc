@@ -22,6 +22,7 @@
 
 #include "cli/output/attribute_output.h"
 #include "dataset/arrow_status.h"
+#include "serve/json/json_string.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -29,10 +30,6 @@ namespace {
 
 std::string FormatError(const SearchResult& result) {
   return absl::StrCat(GetErrorCodeName(result.code), ": ", result.error_message);
-}
-
-std::string FormatJson(const nlohmann::ordered_json& value) {
-  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 struct Detail {

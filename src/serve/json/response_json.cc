@@ -9,10 +9,10 @@
 #include <absl/log/log.h>
 #include <absl/strings/str_cat.h>
 #include <absl/time/time.h>
-#include <nlohmann/json.hpp>
 
 #include "flashvec/v1/search.pb.h"
 #include "index/attributes/key_conversion.h"
+#include "serve/json/json_string.h"
 
 namespace flashvec {
 namespace {
@@ -46,10 +46,6 @@ void AppendFloatAttribute(double number, std::string& json) {
               std::to_chars(text.begin(), text.end(), number, std::chars_format::scientific).ptr);
 }
 
-void AppendString(std::string_view text, std::string& json) {
-  json += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
 void AppendArray(int size, const auto& append_element, std::string& json) {
   json += '[';
   for (int index = 0; index < size; ++index) {
@@ -77,7 +73,7 @@ void AppendAttribute(const v1::AttributeValues& values, std::string& json) {
         return AppendFloatAttribute(values.float_values(index), json);
       case v1::ATTRIBUTE_TYPE_STRING:
       case v1::ATTRIBUTE_TYPE_STRING_LIST:
-        AppendString(string_data.substr(0, values.string_sizes(index)), json);
+        AppendJsonString(string_data.substr(0, values.string_sizes(index)), json);
         return string_data.remove_prefix(values.string_sizes(index));
       case v1::ATTRIBUTE_TYPE_DATE:
         return append_time(R"("%E4Y-%m-%d")", absl::Hours(24), index);
@@ -145,7 +141,7 @@ class MessageWriter {
       const auto& values = static_cast<const v1::AttributeValues&>(
           reflection_.GetRepeatedMessage(message_, field, index));
       if (index > 0) json_ += ',';
-      AppendString(values.name(), json_);
+      AppendJsonString(values.name(), json_);
       json_ += ':';
       AppendAttribute(values, json_);
     }
@@ -173,7 +169,7 @@ class MessageWriter {
         json_ += FLASHVEC_GET_VALUE(Bool) ? "true" : "false";
         return;
       case FieldDescriptor::CPPTYPE_STRING:
-        return AppendString(FLASHVEC_GET_VALUE(String), json_);
+        return AppendJsonString(FLASHVEC_GET_VALUE(String), json_);
       case FieldDescriptor::CPPTYPE_MESSAGE:
         return MessageWriter(FLASHVEC_GET_VALUE(Message), json_).AppendMessage();
       default:
