@@ -15,7 +15,8 @@ partial copy of a node's checks. Tests showed [wrong rows](bugs/writes-ignore-id
 | Send each call to a node with a flag for validation only | A node of 0.5.0 would ignore the flag and write, and all rows travel twice |
 | **The controller returns the manifest without its lists** | Chosen. It works for every stored version, and the command can run the node's own validation. The answer includes the tag and the attributes of a build that is not published yet, which nodes accept too |
 
-An id list asks only if it is a table with another column than `id`, so a takedown from a plain list depends on nothing new.
+An id list asks only if it has column names, so a takedown from a plain list depends on nothing new. It
+[asks the nodes first](bugs/id-list-unchecked-without-controller.md).
 
 ## A file without the index's id column
 

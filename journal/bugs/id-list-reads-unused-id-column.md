@@ -8,7 +8,7 @@ skus.
 **Cause.** The reader skipped the columns of the index if the only name was `id`.
 
 **Fix.** `delete`, `deny` and `allow` read them for every file with column names, and refuse that column without
-`--id-column id`. `search` and `get` still take a lone `id`, because they must work without a controller.
+`--id-column id`. `search` and `get` [followed later](id-list-unchecked-without-controller.md).
 
 **Cost.** One call to the leading controller, without which such a file needs `--id-column`.
 

@@ -50,9 +50,9 @@ absl::StatusOr<size_t> SelectIdColumn(std::span<const ColumnDescription> columns
   std::string id_column = options.id_column;
   IndexColumns index_columns;
   const bool has_lone_id_column = names.size() == 1 && IsDefaultIdColumn(names[0]);
-  if (id_column.empty() && !(has_lone_id_column && options.trusts_lone_id_column)) {
+  if (id_column.empty()) {
     absl::StatusOr<IndexColumns> result = options.read_index_columns();
-    // Ids can be denied before the index has a version.
+    // Ids can be denied before the first build, which leaves no other column to choose.
     if (has_lone_id_column && absl::IsNotFound(result.status())) result = IndexColumns();
     ASSIGN_OR_RETURN(index_columns, std::move(result));
     ASSIGN_OR_RETURN(id_column, InheritIdColumn(index_columns, names));

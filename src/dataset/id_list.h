@@ -19,8 +19,6 @@ struct IdListOptions {
   std::string id_column;
   // Text. The first line is an id, even if it is "0".
   bool has_no_header = false;
-  // Takes an only column "id" without `read_index_columns`, for a read that needs no controller.
-  bool trusts_lone_id_column = false;
   // Called at most once, and only for a file with named columns and without `id_column`.
   std::function<absl::StatusOr<IndexColumns>()> read_index_columns = [] { return IndexColumns(); };
   // More than a denylist or a query accepts; it keeps a wrong file from being read whole.

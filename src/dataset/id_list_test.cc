@@ -87,8 +87,6 @@ TEST_F(IdListTest, NeedsTheColumnsOfTheIndexOnlyForAnAmbiguousTable) {
   EXPECT_OK(ReadIdList(WriteFile("ids.csv", "7"), options));
   const InputFile column = WriteFile("column.csv", "id\n7");
   EXPECT_TRUE(absl::IsUnavailable(ReadIdList(column, options).status()));
-  options.trusts_lone_id_column = true;
-  EXPECT_OK(ReadIdList(column, options));
   EXPECT_OK(
       ReadIdList(column, {.read_index_columns = [] { return absl::NotFoundError("no version"); }}));
   const InputFile table = WriteFile("ids.csv", "id,sku\n1,7");

@@ -1,5 +1,6 @@
 #include "cli/commands/id_arguments.h"
 
+#include "cli/index_columns_reader.h"
 #include "dataset/id_list.h"
 #include "dataset/scalar_type.h"
 #include "util/status.h"
@@ -39,16 +40,15 @@ absl::StatusOr<std::vector<uint64_t>> ReadIdArguments(const IdArguments& argumen
   ASSIGN_OR_RETURN(std::vector<uint64_t> ids, ParseIds(arguments.texts));
   if (arguments.path.empty()) return ids;
   const auto read_index_columns = [&]() -> absl::StatusOr<IndexColumns> {
-    const auto schema = cluster.ReadSchema(selector.index, selector.model_tag);
-    if (schema.ok()) return GetIndexColumns(schema->manifest());
-    return AddContext(schema.status(), "set --id-column, since that of the index cannot be read");
+    absl::StatusOr<IndexColumns> columns = ReadIndexColumns(cluster, selector);
+    if (columns.ok()) return columns;
+    return AddContext(columns.status(), "set --id-column, since that of the index cannot be read");
   };
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> file_ids,
-                   ReadIdList(MakeLocalFile(arguments.path),
-                              {.id_column = arguments.id_column,
-                               .has_no_header = arguments.has_no_header,
-                               .trusts_lone_id_column = arguments.trusts_lone_id_column,
-                               .read_index_columns = read_index_columns}));
+  ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> file_ids,
+      ReadIdList(MakeLocalFile(arguments.path), {.id_column = arguments.id_column,
+                                                 .has_no_header = arguments.has_no_header,
+                                                 .read_index_columns = read_index_columns}));
   ids.insert(ids.end(), file_ids.begin(), file_ids.end());
   return ids;
 }

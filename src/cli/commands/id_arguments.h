@@ -20,7 +20,6 @@ struct IdArguments {
   // See IdListOptions.
   std::string id_column;
   bool has_no_header = false;
-  bool trusts_lone_id_column = false;
 };
 
 // Adds `option_name` for `arguments.path`, and the options that describe that file.

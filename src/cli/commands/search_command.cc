@@ -26,7 +26,7 @@ struct SearchArguments {
   uint32_t k = 0;
   double timeout_ms = 5000;
   size_t concurrency = 8;
-  IdArguments exclude_ids{.trusts_lone_id_column = true};
+  IdArguments exclude_ids;
   std::vector<std::string> exclude_globs;
   std::string file_order;
   bool allows_incomplete_export = false;
@@ -109,10 +109,11 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   ASSIGN_OR_RETURN(const MatrixView queries,
                    ConcatenateRequestVectors(batch.vectors, arguments.query.shape));
   const size_t query_count = query_ids.size() + queries.row_count();
-  ASSIGN_OR_RETURN(
-      const auto exclude_ids,
-      ReadIdArguments(arguments.exclude_ids, cluster,
-                      {.index = arguments.query.index, .model_tag = arguments.query.model_tag}));
+  ASSIGN_OR_RETURN(const auto exclude_ids,
+                   ReadIdArguments(arguments.exclude_ids, cluster,
+                                   {.index = arguments.query.index,
+                                    .version = arguments.query.version,
+                                    .model_tag = arguments.query.model_tag}));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
   ASSIGN_OR_RETURN(const auto writer,
                    ResultWriter::Create(arguments.output,

@@ -4,6 +4,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "dataset/index_columns.h"
 #include "serve/state/version_data.h"
 #include "util/status_macros.h"
 
@@ -66,6 +67,13 @@ absl::StatusOr<pb::GetPlacementResponse> GetPlacement(const ServingView& view,
         version.data->manifest().model_tag() == current->data->manifest().model_tag()) {
       DescribePlacement(view, version, *response.add_versions());
     }
+  }
+  if (request.needs_columns()) {
+    const IndexColumns columns = GetIndexColumns(current->data->manifest());
+    pb::GetPlacementResponse::Columns& message = *response.mutable_columns();
+    message.set_id_column(columns.id_column);
+    message.set_may_have_unused_id_column(columns.may_have_unused_id_column);
+    for (const std::string& name : columns.attribute_names) message.add_attribute_names(name);
   }
   return response;
 }
