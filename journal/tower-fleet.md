@@ -91,3 +91,12 @@ The writer also sent 10 queries/s, of which 34 of 458 were refused.
 
 **An unneeded [recalibration](bugs/popular-query-causes-recalibration.md).** After 5 s of Zipf traffic from the log's own distribution, the controller recalibrated the index of 10M rows, whose recall was 0.906 to 0.908 with
 no query below 0.80. The new version read 155 lists at k = 1,000 instead of 123. The measurements are of the first version.
+
+## Questions for the second series
+
+The 20 nodes of one machine have no network, no disks and a tenth of the rows, so they cannot answer these. Each needs 100M rows, and the first needs the 40 hosts.
+
+1. **Why did no rate hold?** Divide a query's time into queueing, routing, reads, scans, network and waits for other nodes, and each machine's time into user, kernel, steal, idle and disk.
+2. **Why do bytes grow faster above 10M rows?** Lift the suspected limits in groups, each in a build of 100M rows on a second set of workers: the number of training queries, the partitions that
+   they search, and the room of hot rows. Lift the routing budget and the tail rule in recalibrations.
+3. **Where does the build's time go?** For each stage: when half, 90% and all of the hosts had finished, what they did until then, and why the last were last.

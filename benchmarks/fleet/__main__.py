@@ -80,6 +80,7 @@ def create_parser() -> argparse.ArgumentParser:
     write.add_argument("--rate", type=float, required=True, help="in rows per second")
     write.add_argument("--duration-s", type=float, required=True)
     report = add_step("report", load.print_report)
+    report.add_argument("--wait-s", type=float, default=10, help="for unfinished generators")
     check = add_step("check-answers", answers.check_answers)
     check.add_argument("--duration-s", type=float, required=True)
     recall = add_step("measure-recall", answers.print_recall)

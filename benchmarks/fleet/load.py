@@ -15,23 +15,34 @@ from .host import Host
 
 TIMEOUT_MS = 20
 WARMUP_S = 2
+GENERATOR_FIELDS = (
+    "answered", "late", "refused_by_code", "miss_share", "latency_mean_ms", "latency_p99_ms",
+    "send_delay_p999_ms",
+)  # fmt: skip
+
+
+def get_run_path(host: Host, run_name: str, generator: str) -> Path:
+    path = host.directory / "runs" / run_name / f"{generator}.run"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    return path
 
 
 def agree_on_start_time(host: Host, run_name: str, lead_time_s: float) -> int:
-    """Waits for all generators, whose clocks must be synchronized."""
-    key = f"runs/{run_name}/{host.name}.start"
-    if store.has_object(host, key):
-        raise SystemExit(f"error: the run name {run_name} has been used")
-    store.write_object(host, key, str(math.ceil(time.time() + lead_time_s)).encode())
-    keys = (f"runs/{run_name}/{name}.start" for name in host.generators)
-    return max(int(store.read_object(host, key)) for key in keys)
+    """Returns the proposal of the first generator. The clocks must be synchronized."""
+    start_time = math.ceil(time.time() + lead_time_s)
+    key = f"runs/{run_name}/start"
+    store.write_object_if_absent(host, key, str(start_time).encode())
+    start_time = int(store.read_object(host, key))
+    if start_time < time.time():
+        raise SystemExit(f"error: the run {run_name} has already started; choose another --name")
+    return start_time
 
 
 def send_load(host: Host, options: argparse.Namespace) -> None:
-    """On the generators: send a share of the rate, and upload the measurements."""
+    """On the generators: send a share of the rate, and print, keep and upload the measurements."""
     query_path = dataset.generate_unseen_queries(host)
     ground_truth_path = dataset.download_ground_truth(host, options.vectors)
-    run_path = host.directory / "latest.run"
+    run_path = get_run_path(host, options.name, host.name)
     start_time = agree_on_start_time(host, options.name, options.lead_time_s)
     host.run_flashvec(
         "bench", host.index, "--queries", query_path, "--groundtruth", ground_truth_path,
@@ -40,7 +51,8 @@ def send_load(host: Host, options: argparse.Namespace) -> None:
         "--generator-index", host.generators.index(host.name), "--save-run", run_path,
         *(["--control"] if options.control else []), *options.arguments,
     )  # fmt: skip
-    store.write_object(host, f"runs/{options.name}/{host.name}.run", run_path.read_bytes())
+    print(json.dumps(summarize_generator(host, run_path)), flush=True)
+    store.write_object(host, f"runs/{options.name}/{run_path.name}", run_path.read_bytes())
 
 
 def send_writes(host: Host, options: argparse.Namespace) -> None:
@@ -72,15 +84,36 @@ def summarize_request_log(path: Path) -> dict[str, Any]:
     }
 
 
-def print_report(host: Host, options: argparse.Namespace) -> None:
-    """On the controller, after `load`: print the report over all generators."""
-    run_directory = host.directory / "runs" / options.name
-    run_directory.mkdir(parents=True, exist_ok=True)
-    run_paths = [run_directory / f"{name}.run" for name in host.generators]
-    for path in run_paths:
-        path.write_bytes(store.read_object(host, f"runs/{options.name}/{path.name}"))
-    log_path = run_directory / "requests.csv"
-    report = json.loads(host.run_flashvec("bench-merge", *run_paths, "--request-log", log_path))
+def merge_runs(host: Host, run_paths: list[Path], *arguments: object) -> dict[str, Any]:
+    report: dict[str, Any] = json.loads(host.run_flashvec("bench-merge", *run_paths, *arguments))
     request_count = report["answered"] + report["refused"]
-    report["miss_share"] = (report["late"] + report["refused"]) / request_count
+    return report | {"miss_share": (report["late"] + report["refused"]) / request_count}
+
+
+def summarize_generator(host: Host, run_path: Path) -> dict[str, Any]:
+    report = merge_runs(host, [run_path])
+    return {field: report[field] for field in GENERATOR_FIELDS}
+
+
+def print_report(host: Host, options: argparse.Namespace) -> None:
+    """On the controller, after `load`: print the report over the generators that have finished."""
+    deadline = time.monotonic() + options.wait_s
+    run_paths = {}
+    for name in host.generators:
+        path = get_run_path(host, options.name, name)
+        if not path.exists():
+            contents = store.find_object(host, f"runs/{options.name}/{path.name}", deadline)
+            if contents is None:
+                continue
+            path.write_bytes(contents)
+        run_paths[name] = path
+    if not run_paths:
+        raise SystemExit(f"error: no generator has uploaded the run {options.name}")
+    log_path = path.with_name("requests.csv")
+    report = merge_runs(host, list(run_paths.values()), "--request-log", log_path)
+    report["start_time"] = int(store.find_object(host, f"runs/{options.name}/start", deadline) or 0)
+    report["missing_generators"] = [name for name in host.generators if name not in run_paths]
+    report["generators"] = {
+        name: summarize_generator(host, path) for name, path in run_paths.items()
+    }
     print(json.dumps(report | summarize_request_log(log_path)))

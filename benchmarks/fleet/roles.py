@@ -3,14 +3,16 @@
 import argparse
 import contextlib
 import json
+import os
 import random
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from . import store
+from . import monitor, store
 from .host import Host, wait_for_listener
 
 ETCD_PORT, ETCD_PEER_PORT, CONTROLLER_PORT, NATIVE_PORT, GRPC_PORT = range(5341, 5346)
@@ -95,9 +97,16 @@ def start_worker(host: Host, process_name: str, options: argparse.Namespace) -> 
     host.start_process(process_name, ["nice", *set_group, *command])
 
 
+def start_monitor(host: Host, options: argparse.Namespace) -> None:
+    cpus = os.sched_getaffinity(0) - {options.node_cpu} or {options.node_cpu}
+    set_cpus = ["taskset", "--cpu-list", ",".join(map(str, cpus))]
+    host.start_process("monitor", [*set_cpus, sys.executable, monitor.__file__, host.directory])
+
+
 def start_roles(host: Host, options: argparse.Namespace) -> None:
     """On every host: start the processes of its roles that are not running."""
     write_config(host)
+    start_monitor(host, options)
     if host.name in host.stores:
         store.start_server(host)
     if host.name in (host.controller, *host.workers, *host.nodes, *host.generators):

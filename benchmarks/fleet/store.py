@@ -7,6 +7,7 @@ import getpass
 import os
 import re
 import sys
+import time
 import urllib.error
 import urllib.request
 from pathlib import Path
@@ -17,6 +18,7 @@ from .host import Host, wait_for_listener, wait_until
 BUCKET = "flashvec"
 ACCESS_KEY = SECRET_KEY = "benchmark"
 SERVER_PORT, BUCKET_PORT, GATEWAY_PORT = 5331, 5332, 5333
+FIND_TIMEOUT_S = 5
 # Of the objects that the benchmark writes, so that a build accepts a restored input.
 MODIFICATION_TIME = "Thu, 01 Jan 2026 00:00:00 GMT"
 NGINX_CONFIG = """
@@ -105,6 +107,28 @@ def write_object(host: Host, key: str, contents: bytes) -> None:
     headers = {"Date": MODIFICATION_TIME}
     request = urllib.request.Request(get_url(host, key), contents, headers, method="PUT")
     urllib.request.urlopen(request).close()
+
+
+def write_object_if_absent(host: Host, key: str, contents: bytes) -> None:
+    headers = {"If-None-Match": "*"}
+    request = urllib.request.Request(get_url(host, key), contents, headers, method="PUT")
+    try:
+        urllib.request.urlopen(request).close()
+    except urllib.error.HTTPError as error:
+        if error.code != 412:
+            raise
+
+
+def find_object(host: Host, key: str, deadline: float) -> bytes | None:
+    """Returns None if the object is missing or unreachable until `deadline`, a monotonic time."""
+    while True:
+        try:
+            with urllib.request.urlopen(get_url(host, key), timeout=FIND_TIMEOUT_S) as response:
+                return bytes(response.read())
+        except OSError:
+            if time.monotonic() > deadline:
+                return None
+            time.sleep(0.1)
 
 
 def read_object(host: Host, key: str) -> bytes:
