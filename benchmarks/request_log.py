@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -60,6 +60,27 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
+def read_requests(request_log: Iterable[str], start_time: float) -> list[Request]:
+    return [
+        Request(
+            start_time + int(row["offset_us"]) / 1e6,
+            row["status"],
+            float(row["latency_ms"]) if row["status"] == "OK" else math.inf,
+            int(row["lists"]),
+            int(row["query_index"]),
+            int(row["k"]),
+            int(row["attempts"]),
+            {
+                name.removesuffix("_us"): int(value) / 1e3
+                for name, value in row.items()
+                if name.endswith("_us") and name != "offset_us"
+            },
+            row.get("error", ""),
+        )
+        for row in csv.DictReader(request_log)
+    ]
+
+
 @contextmanager
 def run_bench(options: argparse.Namespace, arguments: Sequence[object]) -> Iterator[BenchRun]:
     """Enters once the load has started, and exits once it has ended."""
@@ -86,24 +107,7 @@ def run_bench(options: argparse.Namespace, arguments: Sequence[object]) -> Itera
         if bench.returncode != 0:
             sys.exit(errors)
         run.report = json.loads(output)
-        run.requests = [
-            Request(
-                run.start_time + int(row["offset_us"]) / 1e6,
-                row["status"],
-                float(row["latency_ms"]) if row["status"] == "OK" else math.inf,
-                int(row["lists"]),
-                int(row["query_index"]),
-                int(row["k"]),
-                int(row["attempts"]),
-                {
-                    name.removesuffix("_us"): int(value) / 1e3
-                    for name, value in row.items()
-                    if name.endswith("_us") and name != "offset_us"
-                },
-                row.get("error", ""),
-            )
-            for row in csv.DictReader(request_log)
-        ]
+        run.requests = read_requests(request_log, run.start_time)
 
 
 def run_steady_load(

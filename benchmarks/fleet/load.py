@@ -1,7 +1,6 @@
 """Simultaneous runs of `flashvec bench` on the load generators, and their merged report."""
 
 import argparse
-import csv
 import json
 import math
 import statistics
@@ -9,6 +8,9 @@ import time
 from collections import Counter
 from pathlib import Path
 from typing import Any
+
+from benchmarks.request_log import read_requests
+from benchmarks.time_breakdown import count_miss_causes, summarize_phases
 
 from . import dataset, store
 from .host import Host
@@ -69,18 +71,17 @@ def send_writes(host: Host, options: argparse.Namespace) -> None:
 
 
 def summarize_request_log(path: Path) -> dict[str, Any]:
-    miss_counts: Counter[int] = Counter()
-    list_counts = []
     with open(path) as request_log:
-        for request in csv.DictReader(request_log):
-            is_answered = request["status"] == "OK"
-            is_miss = not is_answered or float(request["latency_ms"]) > TIMEOUT_MS
-            miss_counts[int(request["offset_us"]) // 1_000_000] += is_miss
-            if is_answered:
-                list_counts.append(int(request["lists"]))
+        requests = read_requests(request_log, start_time=0)
+    misses = [request for request in requests if request.latency_ms > TIMEOUT_MS]
+    miss_counts = Counter(int(miss.send_time) for miss in misses)
+    duration_s = int(max(request.send_time for request in requests)) + 1
+    list_counts = [request.list_count for request in requests if request.status == "OK"]
     return {
-        "misses_by_second": [miss_counts[second] for second in range(max(miss_counts) + 1)],
+        "misses_by_second": [miss_counts[second] for second in range(duration_s)],
+        "miss_causes": count_miss_causes(misses),
         "lists_p99": statistics.quantiles(list_counts, n=100)[-1],
+        "phases_ms": summarize_phases(requests),
     }
 
 

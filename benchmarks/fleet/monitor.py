@@ -44,10 +44,8 @@ def read_disk_counters() -> dict[str, float]:
 def read_network_counters() -> dict[str, float]:
     """Counts only physical interfaces, since a tunnel would repeat their bytes."""
     interfaces = [path for path in Path("/sys/class/net").iterdir() if (path / "device").exists()]
-    return {
-        f"network.{name}": sum(int((path / "statistics" / name).read_text()) for path in interfaces)
-        for name in ("rx_bytes", "tx_bytes")
-    }
+    sent_bytes = sum(int((path / "statistics/tx_bytes").read_text()) for path in interfaces)
+    return {"network.tx_bytes": sent_bytes}
 
 
 class ProcessCounters:
