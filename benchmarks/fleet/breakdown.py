@@ -113,7 +113,9 @@ def read_stages(directory: Path, build_prefix: str) -> list[Stage]:
     ]
 
 
-def describe_stages(stages: list[Stage], workers: dict[str, HostUsage], core_count: int) -> list[str]:
+def describe_stages(
+    stages: list[Stage], workers: dict[str, HostUsage], core_count: int
+) -> list[str]:
     """Returns one row for `stages`. Its times are their sums."""
     finish_times = np.zeros(3)
     increases: Counter[str] = Counter()
@@ -134,7 +136,12 @@ def describe_stages(stages: list[Stage], workers: dict[str, HostUsage], core_cou
         if stage.attempts:
             last = max(stage.attempts, key=lambda attempt: attempt.end_time)
             elapsed_s = last.end_time - last.start_time
-            last_attempt += (last.start_time - stage.start_time, elapsed_s, last.cpu_s, last.read_bytes / 1e6)
+            last_attempt += (
+                last.start_time - stage.start_time,
+                elapsed_s,
+                last.cpu_s,
+                last.read_bytes / 1e6,
+            )
     cpu_s = sum(attempt.cpu_s for stage in stages for attempt in stage.attempts)
     run_s, runnable_s = increases["worker.run_s"], increases["worker.runnable_s"]
     return [
@@ -152,7 +159,9 @@ def print_build(options: argparse.Namespace, hosts: dict[str, HostUsage]) -> Non
     """One row for the stages of each name."""
     stages = read_stages(options.log_directory, f"builds/{options.index}/{options.version}-")
     if not stages:
-        raise SystemExit(f"error: no controller.log has version {options.version} of {options.index}")
+        raise SystemExit(
+            f"error: no controller.log has version {options.version} of {options.index}"
+        )
     start_time, end_time = stages[0].start_time, stages[-1].end_time
     names = {attempt.host for stage in stages for attempt in stage.attempts}
     workers = {name: usage for name, usage in hosts.items() if name in names}

@@ -89,6 +89,20 @@ TEST_F(BuildTest, OneCopyWritesOnlyPrimaries) {
   EXPECT_EQ(CountEntries(build.manifest), 2'000);
 }
 
+TEST_F(BuildTest, TrainingQueriesAreSentOnlyWhenTheirRoutesChange) {
+  std::vector<bool> sends_queries;
+  const auto record_stage = [&](const StagePlan& plan, StageResults& results) {
+    if (plan.name != "price") return;
+    sends_queries.push_back(std::ranges::any_of(results, [](const pb::TaskResult& result) {
+      return !result.transient_object_sizes().empty();
+    }));
+  };
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(MakeSpec(kL2, MakeGaussianMatrix(2'000, 8)),
+                                                     {.on_stage_complete = record_stage}));
+  EXPECT_THAT(sends_queries, ::testing::ElementsAre(true, true, false));
+  EXPECT_EQ(build.restored_task_count, 0);
+}
+
 TEST_F(BuildTest, ContentsDependOnlyOnTheRowsAndTheListOptions) {
   const Matrix vectors = MakeGaussianMatrix(4'000, 8);
   pb::BuildSpec spec = MakeSpec(kInnerProduct, vectors);

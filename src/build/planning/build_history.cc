@@ -137,6 +137,15 @@ absl::StatusOr<const StageOutput*> BuildHistory::GetOutput(
                                        GetStageName(*kinds.begin()));
 }
 
+absl::StatusOr<const StageOutput*> BuildHistory::GetEarlierOutput(pb::StageKind kind,
+                                                                  size_t skipped_count) {
+  for (size_t stage = stages_.size(); stage-- > 0;) {
+    if (GetStageKind(stage) == kind && skipped_count-- == 0) return ReadOutput(stage);
+  }
+  return absl::FailedPreconditionError("the build has too few complete stages " +
+                                       GetStageName(kind));
+}
+
 absl::StatusOr<size_t> BuildHistory::CountFailedCalibrations() const {
   size_t count = 0;
   for (size_t stage = stages_.size(); stage-- > 0;) {

@@ -52,6 +52,8 @@ class BuildHistory {
   // history.
   absl::StatusOr<const StageOutput*> GetOutput(std::initializer_list<pb::StageKind> kinds);
   absl::StatusOr<const StageOutput*> GetOutput(pb::StageKind kind) { return GetOutput({kind}); }
+  // The same, but ignores the last `skipped_count` stages of `kind`.
+  absl::StatusOr<const StageOutput*> GetEarlierOutput(pb::StageKind kind, size_t skipped_count);
 
   // Counts the calibrate stages since the last raise-precision stage that found the recall target
   // unreachable.

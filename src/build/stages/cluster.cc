@@ -128,7 +128,15 @@ absl::Status UpdateLists(const ClusteringOptions& options, uint32_t partition,
   return context.WriteMessage(pb::BLOB_LIST_STATE, partition, state);
 }
 
-// Sends the queries that the partitions of a price task own to the next stage, with their routes.
+// The output of the last price stage that has routed the queries.
+absl::StatusOr<const StageOutput*> GetRoutingOutput(BuildHistory& history) {
+  const size_t last_round = history.CountStages(pb::STAGE_PRICE, pb::STAGE_CLUSTER) - 1;
+  size_t skipped_count = 0;
+  while (!RoutesQueries(last_round - skipped_count)) ++skipped_count;
+  return history.GetEarlierOutput(pb::STAGE_PRICE, skipped_count);
+}
+
+// Routes the queries that the partitions of a price task own, and sends them to the next trials.
 absl::Status SendRoutedQueries(TaskContext& context) {
   ShuffleWriter writer(context, pb::BLOB_ROUTED_SUBSETS);
   RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
@@ -139,15 +147,12 @@ absl::Status SendRoutedQueries(TaskContext& context) {
     for (const pb::QuerySubset& subset : results.subsets()) {
       RETURN_IF_ERROR(RequireConsistentMessage(subset, IsSubsetOfQueries(subset, queries)));
     }
-    if (RoutesQueries(context.input().round())) {
-      ASSIGN_OR_RETURN(
-          const auto measurements,
-          ReceiveMessages<pb::QueryMeasurements>(context, pb::BLOB_QUERY_MEASUREMENTS, partition));
-      for (const pb::QueryMeasurements& measured : measurements) {
-        RETURN_IF_ERROR(RequireConsistentMessage(measured, HasQueries(queries, measured)));
-      }
-      RouteQueries(context.input().round(), measurements, results, queries);
+    ASSIGN_OR_RETURN(const auto measurements, ReceiveMessages<pb::QueryMeasurements>(
+                                                  context, pb::BLOB_QUERY_MEASUREMENTS, partition));
+    for (const pb::QueryMeasurements& measured : measurements) {
+      RETURN_IF_ERROR(RequireConsistentMessage(measured, HasQueries(queries, measured)));
     }
+    RouteQueries(context.input().round(), measurements, results, queries);
     RETURN_IF_ERROR(SendMessages(DivideQueries(queries, results), writer));
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SAMPLED_RESULTS, partition, results));
     return context.WriteMessage(pb::BLOB_TRAINING_QUERIES, partition, queries);
@@ -239,7 +244,9 @@ absl::Status RunClusterTask(TaskContext& context) {
 
 absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history) {
   const size_t trial_count = history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER);
-  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
+  ASSIGN_OR_RETURN(const StageOutput* queries, trial_count == 0
+                                                   ? history.GetOutput(pb::STAGE_SEARCH)
+                                                   : GetRoutingOutput(history));
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
   // Before the first trial these two are the cluster stage.
   ASSIGN_OR_RETURN(const StageOutput* price,
@@ -248,13 +255,13 @@ absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history) {
                    history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_TRIAL}));
   StageBuilder stage(history, pb::STAGE_PRICE);
   RETURN_IF_ERROR(AddPartitionTasks(history, pb::TASK_PRICE, stage, [&](pb::TaskInput& task) {
-    const BlobSet& queries = (trial_count == 0 ? search : price)->blobs;
-    AddKeyedBlobs(queries, pb::BLOB_TRAINING_QUERIES, task);
-    AddKeyedBlobs(queries, pb::BLOB_SAMPLED_RESULTS, task);
     AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
     AddKeyedBlobs(price->blobs, pb::BLOB_LIST_STATE, task);
     AddKeyedBlobs(price->blobs, pb::BLOB_ROUTING_SHIFTS, task);
     AddKeyedBlobs(trial->blobs, pb::BLOB_COPY_DEMANDS, task);
+    if (!RoutesQueries(trial_count)) return;
+    AddKeyedBlobs(queries->blobs, pb::BLOB_TRAINING_QUERIES, task);
+    AddKeyedBlobs(queries->blobs, pb::BLOB_SAMPLED_RESULTS, task);
     AddKeyedBlobs(trial->blobs, pb::BLOB_QUERY_MEASUREMENTS, task);
   }));
   return stage.Finish();
@@ -264,16 +271,17 @@ absl::Status RunPriceTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   RETURN_IF_ERROR(context.ForEachKey(
       [&](uint32_t partition) { return UpdateLists(options, partition, context); }));
-  return SendRoutedQueries(context);
+  return RoutesQueries(context.input().round()) ? SendRoutedQueries(context) : absl::OkStatus();
 }
 
 absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
   ASSIGN_OR_RETURN(const StageOutput* price, history.GetOutput(pb::STAGE_PRICE));
-  const bool is_trial =
-      history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER) <
-      GetTrialCount(GetClusteringOptions(history.spec()), history.layout().vector_count());
+  ASSIGN_OR_RETURN(const StageOutput* routing, GetRoutingOutput(history));
+  const size_t trial_count = history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER);
+  const bool is_trial = trial_count < GetTrialCount(GetClusteringOptions(history.spec()),
+                                                    history.layout().vector_count());
   StageBuilder stage(history, is_trial ? pb::STAGE_TRIAL : pb::STAGE_SPILL);
   RETURN_IF_ERROR(AddPartitionTasks(history, is_trial ? pb::TASK_TRIAL : pb::TASK_SPILL, stage,
                                     [&](pb::TaskInput& task) {
@@ -282,10 +290,15 @@ absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history) {
                                       } else {
                                         AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
                                       }
-                                      AddKeyedBlobs(price->blobs, pb::BLOB_ROUTED_SUBSETS, task);
+                                      AddKeyedBlobs(routing->blobs, pb::BLOB_ROUTED_SUBSETS, task);
                                       AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
                                     }));
-  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_TRAINING_QUERIES));
+  if (is_trial && !RoutesQueries(trial_count + 1)) {
+    for (const pb::Blob& blob : routing->blobs.Find(pb::BLOB_ROUTED_SUBSETS)) {
+      stage.RetainBlob(blob);
+    }
+  }
+  RETURN_IF_ERROR(stage.AddDirectory(routing->blobs, pb::BLOB_TRAINING_QUERIES));
   RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_LIST_STATE));
   return stage.Finish();
 }

@@ -18,6 +18,7 @@
 #include "build/task/task_context.h"
 #include "build/task/task_limits.h"
 #include "index/clustering/partition_tree.h"
+#include "index/clustering/query_routes.h"
 #include "index/routing/router.h"
 #include "storage/objects/counting_store.h"
 #include "util/clock.h"
@@ -38,6 +39,12 @@ constexpr double kNeighborBytesPerQueryAndSample = 10 * 14;
 // Of a task that the profile's build is too small to have.
 constexpr double kCpuSecondsPerInputByte = 5e-9;
 
+// A profile has at least two trials, and its price stages route the queries until the second.
+size_t GetProfileRound(pb::TaskKind kind, size_t round) {
+  if (kind != pb::TASK_PRICE) return round;
+  return RoutesQueries(round) ? std::min<size_t>(round, 1) : 2;
+}
+
 }  // namespace
 
 class SyntheticTasks::Attempt {
@@ -47,7 +54,8 @@ class SyntheticTasks::Attempt {
         context_(context),
         input_(context.input()),
         layout_(context.layout()),
-        profile_(tasks.profile_.FindTasks(input_.stage_kind(), input_.kind(), round)) {}
+        profile_(tasks.profile_.FindTasks(input_.stage_kind(), input_.kind(),
+                                          GetProfileRound(input_.kind(), round))) {}
 
   absl::StatusOr<SyntheticResult> Run() {
     RETURN_IF_ERROR(WriteOutput());
