@@ -179,6 +179,11 @@ void AdmissionTicket::StartReading(size_t byte_count) {
   queue_.StartWaitingTickets();
 }
 
+void AdmissionTicket::ExtendReading(size_t byte_count) {
+  if (byte_count_ == 0) read_start_time_ = queue_.loop_.GetTime();
+  SetBytes(byte_count_ + byte_count);
+}
+
 void AdmissionTicket::CompleteBytes(size_t byte_count, TimePoint now) {
   const TimePoint previous_time = std::exchange(queue_.last_progress_time_, now);
   const Duration gap = std::min(now - std::max(previous_time, read_start_time_), kMaxProgressGap);

@@ -117,11 +117,15 @@ class AdmissionTicket {
   // It is refused only if it cannot finish.
   Task<absl::Status> AdmitQueuedQuery(Duration queue_time);
 
+  // The time to finish the earlier work of the thread.
+  Duration EstimateWait() const;
   // Returns RESOURCE_EXHAUSTED if `byte_count` bytes cannot finish behind the earlier work.
   absl::Status CheckDeadline(size_t byte_count) const;
 
   // Replaces the request's remaining work. A ticket that skipped admission may also call it.
   void StartReading(size_t byte_count);
+  // Adds to the remaining work.
+  void ExtendReading(size_t byte_count);
   void CompleteBytes(size_t byte_count, TimePoint now);
   // Replaces the remaining work with that of `duration`, for work other than reading lists.
   void ReserveTime(Duration duration);
@@ -137,7 +141,6 @@ class AdmissionTicket {
 
   Duration GetRemainingTime() const { return get<TimePoint>(position_) - queue_.loop_.GetTime(); }
   bool IsInteractive() const { return get<Priority>(position_) == Priority::kInteractive; }
-  Duration EstimateWait() const;
   bool MayStartBehind(Duration work) const;
   void SetWaiting(bool is_waiting);
   void SetBytes(size_t byte_count);

@@ -391,6 +391,26 @@ Health Dispatcher::GetHealth(NodeIndex node) const {
   return endpoint != nullptr ? endpoint->GetHealth(loop_.GetTime()) : Health::kDisconnected;
 }
 
+std::optional<NodeIndex> Dispatcher::FindLeastLoadedNode(std::span<const NodeIndex> nodes,
+                                                         Duration max_load) {
+  if (nodes.empty()) return std::nullopt;
+  const TimePoint now = loop_.GetTime();
+  std::optional<NodeIndex> best_node;
+  // The report may be older than the pending calls.
+  std::pair<size_t, Duration> best_cost;
+  const size_t offset = random_.NextBelow(nodes.size());
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    const NodeIndex node = nodes[(offset + i) % nodes.size()];
+    const Endpoint* endpoint = FindEndpoint(node);
+    if (endpoint == nullptr || endpoint->GetHealth(now) != Health::kHealthy) continue;
+    const std::pair cost(endpoint->channel().GetPendingCallCount(), endpoint->GetLoad(now));
+    if (cost.second > max_load || (best_node && cost >= best_cost)) continue;
+    best_node = node;
+    best_cost = cost;
+  }
+  return best_node;
+}
+
 Task<CallResult> Dispatcher::RunCall(CallOptions options, RequestSource prepare_request,
                                      Message& response) {
   const TimePoint now = loop_.GetTime();

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -84,6 +85,10 @@ class Dispatcher {
   Health GetHealth(NodeIndex node) const;
   // Whether `node` is connected, and its last reply to `method` was UNAVAILABLE.
   bool IsRefusing(NodeIndex node, MethodNumber method) const;
+
+  // Returns the healthy one of `nodes` with the least load, unless all have reported more than
+  // `max_load`.
+  std::optional<NodeIndex> FindLeastLoadedNode(std::span<const NodeIndex> nodes, Duration max_load);
 
   // Each attempt sets the `timeout_us` of `request`, if it has one, to the remaining time.
   // `response` is valid if the status is OK.

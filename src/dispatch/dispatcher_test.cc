@@ -126,6 +126,17 @@ TEST_F(DispatcherTest, AvoidsANodeWithStalledDrives) {
   EXPECT_EQ(nodes_[0].server.request_count(), 1);
 }
 
+TEST_F(DispatcherTest, FindsTheLeastLoadedHealthyNodeUpToALimit) {
+  for (const NodeIndex node : kNodes) {
+    nodes_[node].load_word = EncodeLoadWord(milliseconds(10 * node), node == 0);
+    ASSERT_OK(Call({.replicas = std::span(kNodes).subspan(node, 1)}).status);
+  }
+  EXPECT_EQ(dispatcher_.FindLeastLoadedNode(kNodes, milliseconds(100)), 1);
+  EXPECT_EQ(dispatcher_.FindLeastLoadedNode(kNodes, milliseconds(1)), std::nullopt);
+  const Task<> pending_call = StartCall({.replicas = kTwoNodes}, milliseconds(20));
+  EXPECT_EQ(dispatcher_.FindLeastLoadedNode(kNodes, milliseconds(100)), 2);
+}
+
 TEST_F(DispatcherTest, DeliversARequestToAtMostThreeNodes) {
   for (StubNode& node : nodes_) node.reply = absl::UnavailableError("crashed");
   EXPECT_THAT(Call({.replicas = kNodes}).status, IsError(StatusCode::kUnavailable, "crashed"));

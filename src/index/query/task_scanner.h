@@ -36,6 +36,8 @@ class TaskScanner {
     reductions_.CollectReductions(output.result, output.distance_reductions);
   }
 
+  ShardScanner& shard_scanner() { return scanner_; }
+
   void ReleaseEntries() {
     scanner_.ReleaseEntries();
     collector_.ReleaseLists();

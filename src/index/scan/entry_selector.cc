@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <iterator>
 #include <limits>
 #include <span>
 
@@ -45,6 +46,7 @@ float SelectKey(std::vector<float>& keys, size_t rank) {
 void EntrySelector::Reset(size_t id_bits) {
   id_bits_ = id_bits;
   entry_count_ = 0;
+  max_imported_distance_ = kInfinity;
   free_space_ = {};
   for (; !chunks_.empty(); chunks_.pop_back()) {
     if (idle_chunks.size() < kMaxIdleChunkCount) idle_chunks.push_back(std::move(chunks_.back()));
@@ -75,9 +77,13 @@ float* EntrySelector::ReserveDistances(size_t entry_count) {
 }
 
 void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids) {
+  for (size_t i = 0; i < entry_count; i += kSampleStride) sample_.push_back(free_space_[i]);
+  StoreList(packed_list_id, entry_count, packed_ids);
+}
+
+void EntrySelector::StoreList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids) {
   const std::span distances = free_space_.first(RoundUp(entry_count, kMaxLaneCount));
   std::ranges::fill(distances.subspan(entry_count), kInfinity);
-  for (size_t i = 0; i < distances.size(); i += kSampleStride) sample_.push_back(distances[i]);
   std::memcpy(&free_space_[distances.size()], packed_ids, GetPackedIdBytes(entry_count, id_bits_));
   lists_.push_back({packed_list_id, distances, entry_count, lists_.size(), entry_count_});
   entry_count_ += entry_count;
@@ -92,6 +98,71 @@ void EntrySelector::Select(size_t limit, ShardResult& result) {
   SelectNearest({averager.ids(), averager.ComputeMeans()}, limit, result);
 }
 
+float EntrySelector::EstimateThreshold(double entry_count) {
+  const double rank = entry_count / kSampleStride;
+  return rank < static_cast<double>(sample_.size()) ? SelectKey(sample_, static_cast<size_t>(rank))
+                                                    : kMaxDistance;
+}
+
+NearEntries EntrySelector::ExportEntries(size_t entry_limit) {
+  const float max_distance = EstimateThreshold(static_cast<double>(entry_limit));
+  NearEntries entries{.max_distance = max_distance};
+  std::ranges::copy_if(sample_, std::back_inserter(entries.sample),
+                       [max_distance](float distance) { return distance <= max_distance; });
+  thread_local std::vector<uint32_t> near_indices;
+  for (const StoredList& list : lists_) {
+    GrowTo(list.entry_count, near_indices);
+    uint32_t* indices = near_indices.data();
+    size_t count = 0;
+    for (uint32_t entry = 0; entry < list.entry_count; ++entry) {
+      indices[count] = entry;
+      count += list.distances[entry] <= max_distance ? 1 : 0;
+    }
+    if (count == 0) continue;
+    entries.list_ids.push_back(list.packed_list_id);
+    entries.entry_counts.push_back(count);
+    const auto* packed_ids =
+        reinterpret_cast<const char*>(list.distances.data() + list.distances.size());
+    const size_t offset = entries.packed_ids.size();
+    const size_t end = offset + GetPackedIdBytes(count, id_bits_);
+    entries.packed_ids.resize(end + kPackedIdPadding);
+    for (size_t i = 0; i < count; ++i) {
+      entries.distances.push_back(list.distances[indices[i]]);
+      WritePackedId(ReadPackedId(packed_ids, id_bits_, indices[i]), id_bits_, i,
+                    &entries.packed_ids[offset]);
+    }
+    entries.packed_ids.resize(end);
+  }
+  return entries;
+}
+
+// Every threshold up to `max_distance` then has the rank that it would have in the whole sample,
+// and each id's copies are summed in the same order.
+bool EntrySelector::ImportEntries(const NearEntries& entries) {
+  size_t distance_count = 0;
+  size_t id_byte_count = 0;
+  for (const uint32_t count : entries.entry_counts) {
+    distance_count += count;
+    id_byte_count += GetPackedIdBytes(count, id_bits_);
+  }
+  if (entries.list_ids.size() != entries.entry_counts.size() ||
+      entries.distances.size() != distance_count || entries.packed_ids.size() != id_byte_count) {
+    return false;
+  }
+  const float* distances = entries.distances.data();
+  const char* packed_ids = entries.packed_ids.data();
+  for (size_t i = 0; i < entries.list_ids.size(); ++i) {
+    const size_t count = entries.entry_counts[i];
+    std::copy_n(distances, count, ReserveDistances(count));
+    StoreList(entries.list_ids[i], count, packed_ids);
+    distances += count;
+    packed_ids += GetPackedIdBytes(count, id_bits_);
+  }
+  sample_.insert(sample_.end(), entries.sample.begin(), entries.sample.end());
+  max_imported_distance_ = std::min(max_imported_distance_, entries.max_distance);
+  return true;
+}
+
 CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
   // Floating-point sums then do not depend on the order in which reads completed.
   RadixSort(std::span(lists_), &StoredList::packed_list_id);
@@ -104,10 +175,7 @@ CopyAverager& EntrySelector::AverageNearestEntries(size_t limit) {
   double entry_count = 3 * target_id_count;
   for (float threshold = -kInfinity; threshold < kMaxDistance;) {
     const float min_distance = std::nextafter(threshold, kInfinity);
-    const double rank = entry_count / kSampleStride;
-    threshold = rank < static_cast<double>(sample_.size())
-                    ? SelectKey(sample_, static_cast<size_t>(rank))
-                    : kMaxDistance;
+    threshold = EstimateThreshold(entry_count);
     AddEntries(min_distance, threshold, averager);
     max_selected_distance_ = threshold;
     const auto id_count = static_cast<double>(averager.ids().size());

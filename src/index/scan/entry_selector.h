@@ -8,6 +8,7 @@
 #include "index/encoding/residual_error.h"
 #include "index/scan/copy_averager.h"
 #include "index/scan/merge.h"
+#include "index/scan/near_entries.h"
 #include "index/types.h"
 
 namespace flashvec {
@@ -33,6 +34,14 @@ class EntrySelector {
 
   // Overwrites `result` with the `limit` nearest ids of the lists added since Reset, in order.
   void Select(size_t limit, ShardResult& result);
+
+  // Returns about the `entry_limit` nearest entries of the lists added since Reset.
+  NearEntries ExportEntries(size_t entry_limit);
+  // Stands for AddList of their lists, for Select only. Returns false, without an effect, if the
+  // sizes of the arrays are inconsistent.
+  bool ImportEntries(const NearEntries& entries);
+  // Whether the last Select needed entries that an import has omitted, and so has a wrong result.
+  bool LacksEntries() const { return max_selected_distance_ > max_imported_distance_; }
 
   // Returns the error of an entry. Both indices count from Reset, in the order of
   // addition.
@@ -65,6 +74,10 @@ class EntrySelector {
     size_t first_entry_index;
   };
 
+  // AddList without the sample.
+  void StoreList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids);
+  // The distance that about `entry_count` entries precede.
+  float EstimateThreshold(double entry_count);
   // Adds the entries with a distance in [min_distance, max_distance] to `averager`.
   void AddEntries(float min_distance, float max_distance, CopyAverager& averager) const;
   // Sets `max_selected_distance_`, and returns the thread's averager with the entries up to it.
@@ -75,6 +88,8 @@ class EntrySelector {
   size_t id_bits_ = 0;
   size_t entry_count_ = 0;
   float max_selected_distance_ = 0;
+  // The smallest `max_distance` of the imports.
+  float max_imported_distance_ = 0;
   std::vector<StoredList> lists_;
   std::vector<std::vector<float>> chunks_;
   // The unused end of the last chunk.

@@ -137,6 +137,17 @@ void ShardScanner::Finish(ShardResult& result) {
   state_->selector.SelectByWeightedMeans(state_->limit, estimate_error, result);
 }
 
+NearEntries ShardScanner::ExportEntries(size_t entry_limit) {
+  return state_->selector.ExportEntries(entry_limit);
+}
+
+bool ShardScanner::ImportEntries(const NearEntries& entries) {
+  CHECK(state_->filter == nullptr && !state_->estimates_errors);
+  return state_->selector.ImportEntries(entries);
+}
+
+bool ShardScanner::LacksEntries() const { return state_->selector.LacksEntries(); }
+
 void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
                                      ScanStatistics& statistics) const {
   state_->selector.ComputeStatistics(lists, state_->codec->list_capacity(), result.ids, statistics);

@@ -7,6 +7,7 @@
 
 #include "index/encoding/codec.h"
 #include "index/scan/merge.h"
+#include "index/scan/near_entries.h"
 #include "index/types.h"
 
 namespace flashvec {
@@ -41,6 +42,13 @@ class ShardScanner {
   // Overwrites `result`, reusing its capacity, with min(limit, distinct ids scanned) entries. The
   // query may continue with further lists; the next Finish then covers all lists since Reset.
   void Finish(ShardResult& result);
+
+  // These divide the lists of a query among several scanners, without a filter or errors; see
+  // EntrySelector. Unless LacksEntries returns true after Finish, its result is that of one
+  // scanner.
+  NearEntries ExportEntries(size_t entry_limit);
+  bool ImportEntries(const NearEntries& entries);
+  bool LacksEntries() const;
 
   // `result` is that of the last Finish, and `lists` are the scanned ones, in any order.
   void ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,

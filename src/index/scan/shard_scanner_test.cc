@@ -259,6 +259,45 @@ TEST_F(CopiesTest, ResultDoesNotDependOnListOrder) {
   }
 }
 
+TEST_F(CopiesTest, ImportedEntriesGiveTheResultOfOneScannerOrAreReportedAsLacking) {
+  for (const size_t limit : {1, 300, 1000, 5000}) {
+    ShardScanner scanner;
+    scanner.Reset(codec_, query_.row(0), limit);
+    for (const std::string& list : lists_) scanner.Scan(list);
+    ShardResult expected;
+    scanner.Finish(expected);
+    size_t exact_count = 0;
+    for (size_t entry_limit = 16; entry_limit <= 8192; entry_limit += entry_limit / 8) {
+      std::array<ShardScanner, 3> parts;
+      for (ShardScanner& part : parts) part.Reset(codec_, query_.row(0), limit);
+      Random(entry_limit).Shuffle(lists_);
+      for (size_t i = 0; i < lists_.size(); ++i) parts[i % parts.size()].Scan(lists_[i]);
+      ASSERT_TRUE(parts[0].ImportEntries(parts[1].ExportEntries(entry_limit)));
+      ASSERT_TRUE(parts[0].ImportEntries(parts[2].ExportEntries(2 * entry_limit)));
+      ShardResult result;
+      parts[0].Finish(result);
+      EXPECT_TRUE(parts[0].LacksEntries() || entry_limit > 16);
+      if (parts[0].LacksEntries()) continue;
+      ++exact_count;
+      EXPECT_EQ(result.ids, expected.ids);
+      EXPECT_EQ(result.distances, expected.distances);
+      EXPECT_EQ(result.is_truncated, expected.is_truncated);
+    }
+    EXPECT_GT(exact_count, 0);
+  }
+}
+
+TEST_F(CopiesTest, RefusesToImportArraysOfInconsistentSizes) {
+  ShardScanner scanner;
+  scanner.Reset(codec_, query_.row(0), 10);
+  scanner.Scan(lists_[0]);
+  std::vector<NearEntries> entries(3, scanner.ExportEntries(1000));
+  entries[0].list_ids.pop_back();
+  entries[1].distances.pop_back();
+  entries[2].packed_ids.pop_back();
+  for (const NearEntries& malformed : entries) EXPECT_FALSE(scanner.ImportEntries(malformed));
+}
+
 TEST_F(CopiesTest, ReusedScannerReportsTruncation) {
   ShardScanner scanner;
   ShardResult result;

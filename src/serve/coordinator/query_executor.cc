@@ -9,7 +9,6 @@
 #include <absl/strings/str_format.h>
 
 #include "index/attributes/attribute_values.h"
-#include "index/query/shared_lists.h"
 #include "serve/coordinator/updated_rows.h"
 #include "serve/coordinator/written_rows.h"
 #include "serve/delta/version_delta.h"
@@ -137,20 +136,16 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
     const bool is_local = !task->threshold && IsTaskLocal(*task);
     AddToBundle(*task, is_local ? local_bundles : remote_bundles);
   }
+  std::vector<ScanDivision> divisions;
   if (IsScanning()) {
-    size_t byte_count = 0;
-    for (const TaskBundle& bundle : local_bundles) {
-      byte_count += SharedLists(bundle).ids().size() * query_.pinned.data().codec().list_bytes();
-    }
-    CO_RETURN_IF_ERROR(ticket_.CheckDeadline(byte_count));
-    ticket_.StartReading(byte_count);
+    CO_ASSIGN_OR_RETURN(divisions, AdmitLocalScans(local_bundles));
   }
 
   // The requests leave before the local work starts, and a refusal among them cancels that work.
   std::vector<Task<absl::Status>> runs;
   for (const TaskBundle& bundle : remote_bundles) runs.push_back(RunRemotely(bundle));
   if (IsScanning()) {
-    runs.push_back(RunLocalScans(local_bundles));
+    runs.push_back(RunLocalScans(local_bundles, std::move(divisions)));
   } else {
     for (const TaskBundle& bundle : local_bundles) {
       for (ShardTask* task : bundle) runs.push_back(ScoreLocally(*task));
@@ -220,10 +215,30 @@ Task<absl::Status> QueryExecutor::RunRemotely(const TaskBundle& bundle) {
   co_return ReadTaskOutput(response, is_scan, *bundle.front());
 }
 
-Task<absl::Status> QueryExecutor::RunLocalScans(const TaskBundles& bundles) {
+absl::StatusOr<std::vector<ScanDivision>> QueryExecutor::AdmitLocalScans(
+    const TaskBundles& bundles) {
+  std::vector<ScanDivision> divisions;
+  const Duration wait = ticket_.EstimateWait();
+  size_t byte_count = 0;
+  for (const TaskBundle& bundle : bundles) {
+    divisions.push_back(DivideScan(context_, query_.CreateScope(bundle.front()->shard), bundle,
+                                   wait + context_.admission.EstimateServiceTime(byte_count)));
+    byte_count +=
+        divisions.back().CountLocalLists(bundle) * query_.pinned.data().codec().list_bytes();
+  }
+  RETURN_IF_ERROR(ticket_.CheckDeadline(byte_count));
+  ticket_.StartReading(byte_count);
+  return divisions;
+}
+
+Task<absl::Status> QueryExecutor::RunLocalScans(const TaskBundles& bundles,
+                                                std::vector<ScanDivision> divisions) {
   query_.timer.StartLocalScans();
   std::vector<Task<absl::Status>> scans;
-  for (const TaskBundle& bundle : bundles) scans.push_back(ScanWithStallHedge(bundle));
+  scans.reserve(bundles.size());
+  for (size_t i = 0; i < bundles.size(); ++i) {
+    scans.push_back(ScanWithStallHedge(bundles[i], std::move(divisions[i])));
+  }
   const absl::Status status = co_await AwaitAll(std::move(scans));
   query_.timer.EndLocalScans();
   // The ticket still has the bytes of any lists that another replica sent or scanned.
@@ -231,21 +246,23 @@ Task<absl::Status> QueryExecutor::RunLocalScans(const TaskBundles& bundles) {
   co_return status;
 }
 
-Task<absl::Status> QueryExecutor::ScanLocally(const TaskBundle& bundle) {
-  CO_ASSIGN_OR_RETURN(
-      const ReadCost cost,
-      co_await searcher_.ScanLists(query_.CreateScope(bundle.front()->shard), bundle, ticket_));
+Task<absl::Status> QueryExecutor::ScanLocally(const TaskBundle& bundle, ScanDivision division) {
+  CO_ASSIGN_OR_RETURN(const ReadCost cost,
+                      co_await searcher_.ScanLists(query_.CreateScope(bundle.front()->shard),
+                                                   bundle, ticket_, std::move(division)));
   AddReadCost(cost);
   query_.timer.AddScanTime(cost.scan_time);
   co_return absl::OkStatus();
 }
 
 // Also asks another replica while the drives are stalled.
-Task<absl::Status> QueryExecutor::ScanWithStallHedge(const TaskBundle& bundle) {
+Task<absl::Status> QueryExecutor::ScanWithStallHedge(const TaskBundle& bundle,
+                                                     ScanDivision division) {
   Signal finished(context_.loop);
   std::optional<absl::Status> local_status;
   std::optional<absl::Status> remote_status;
-  const Task<> local_scan = StoreResult(ScanLocally(bundle), local_status, finished);
+  const Task<> local_scan =
+      StoreResult(ScanLocally(bundle, std::move(division)), local_status, finished);
   while (!local_status && !searcher_.lists().AreDrivesStalled()) {
     co_await finished.WaitUntil(context_.loop.GetTime() + StallDetector::kCheckInterval);
   }

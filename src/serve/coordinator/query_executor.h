@@ -36,9 +36,11 @@ class QueryExecutor {
   void AddToBundle(ShardTask& task, TaskBundles& bundles) const;
   Task<absl::Status> RunRemotely(const TaskBundle& bundle);
   Task<absl::Status> ScoreLocally(ShardTask& task);
-  Task<absl::Status> RunLocalScans(const TaskBundles& bundles);
-  Task<absl::Status> ScanLocally(const TaskBundle& bundle);
-  Task<absl::Status> ScanWithStallHedge(const TaskBundle& bundle);
+  // Returns a division for each of `bundles`, and starts the ticket with the remaining bytes.
+  absl::StatusOr<std::vector<ScanDivision>> AdmitLocalScans(const TaskBundles& bundles);
+  Task<absl::Status> RunLocalScans(const TaskBundles& bundles, std::vector<ScanDivision> divisions);
+  Task<absl::Status> ScanLocally(const TaskBundle& bundle, ScanDivision division);
+  Task<absl::Status> ScanWithStallHedge(const TaskBundle& bundle, ScanDivision division);
   Task<> ReleaseTicketAfterDelay();
   void AddInvolvedMember(MemberIndex member);
   void AddReadCost(const ReadCost& cost);

@@ -123,7 +123,8 @@ RpcService CreateNativeService(const ServingThreads& threads) {
   for (const pb::NodeMethod method :
        {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS, pb::NODE_METHOD_SCAN_GROUPS,
         pb::NODE_METHOD_FETCH_GROUPS, pb::NODE_METHOD_FETCH_LISTS,
-        pb::NODE_METHOD_SEARCH_WRITTEN_ROWS, pb::NODE_METHOD_LOOK_UP_ROWS}) {
+        pb::NODE_METHOD_SEARCH_WRITTEN_ROWS, pb::NODE_METHOD_LOOK_UP_ROWS,
+        pb::NODE_METHOD_SCAN_PART}) {
     const auto answer = [method](ServingThread& thread, pb::ShardRequest request, TimePoint) {
       return AnswerShardRequest(thread.searcher(), method, std::move(request));
     };

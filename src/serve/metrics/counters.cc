@@ -10,7 +10,8 @@ namespace {
 constexpr std::array kEventNames = {"repeated_scans",    "hedges",         "failovers",
                                     "forwarded_queries", "shard_refusals", "lists_scanned",
                                     "list_cache_hits",   "damaged_lists",  "blocks_fetched",
-                                    "hot_regions",       "regions_copied", "imprecise_answers"};
+                                    "hot_regions",       "regions_copied", "imprecise_answers",
+                                    "divided_scans",     "scan_parts"};
 static_assert(kEventNames.size() == static_cast<size_t>(Event::kCount));
 
 }  // namespace

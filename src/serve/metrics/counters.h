@@ -32,6 +32,8 @@ enum class Event {
   kHotRegion,
   kRegionCopied,
   kImpreciseAnswer,
+  kDividedScan,
+  kScanPart,
   kCount,
 };
 

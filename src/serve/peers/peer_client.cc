@@ -9,6 +9,17 @@
 #include "util/random_id.h"
 
 namespace flashvec {
+namespace {
+
+void WriteScope(const ShardScope& scope, pb::ShardRequest& request) {
+  request.set_index(scope.pinned.index->name);
+  request.set_version(scope.data().version());
+  request.set_list_set_id(scope.data().list_set_id());
+  request.set_shard(scope.shard);
+  request.set_is_batch(scope.priority == Priority::kBatch);
+}
+
+}  // namespace
 
 PeerClient::PeerClient(asio::io_context& context, EventLoop& loop,
                        std::shared_ptr<const Security> security,
@@ -47,11 +58,7 @@ bool PeerClient::IsAnyResponsive(std::span<const MemberIndex> members) const {
 
 Task<CallResult> PeerClient::CallShard(ShardScope scope, pb::NodeMethod method,
                                        pb::ShardRequest request, pb::ShardResponse& response) {
-  request.set_index(scope.pinned.index->name);
-  request.set_version(scope.data().version());
-  request.set_list_set_id(scope.data().list_set_id());
-  request.set_shard(scope.shard);
-  request.set_is_batch(scope.priority == Priority::kBatch);
+  WriteScope(scope, request);
   const CallOptions options{.method = static_cast<MethodNumber>(method),
                             .replicas = scope.route().replicas,
                             .fallback_nodes = scope.route().fallback_replicas,
@@ -66,6 +73,15 @@ Task<CallResult> PeerClient::CallShard(ShardScope scope, pb::NodeMethod method,
         absl::StrFormat("no replica of shard %d answered: %s", scope.shard, status.message()));
   }
   co_return result;
+}
+
+Task<CallResult> PeerClient::CallMember(MemberIndex member, ShardScope scope, pb::NodeMethod method,
+                                        pb::ShardRequest request, pb::ShardResponse& response) {
+  WriteScope(scope, request);
+  const CallOptions options{.method = static_cast<MethodNumber>(method),
+                            .replicas = {&member, 1},
+                            .deadline = scope.deadline};
+  co_return co_await dispatcher_.Call(options, request, response);
 }
 
 Task<absl::StatusOr<pb::ShardResponse>> PeerClient::FetchBlocks(ShardScope scope,

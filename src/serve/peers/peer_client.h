@@ -37,6 +37,9 @@ class PeerClient {
   // RESOURCE_EXHAUSTED, DEADLINE_EXCEEDED or UNAVAILABLE.
   Task<CallResult> CallShard(ShardScope scope, pb::NodeMethod method, pb::ShardRequest request,
                              pb::ShardResponse& response);
+  // CallShard for one node. The status is that of Dispatcher::Call.
+  Task<CallResult> CallMember(MemberIndex member, ShardScope scope, pb::NodeMethod method,
+                              pb::ShardRequest request, pb::ShardResponse& response);
   // CallShard for a fetch. The response has one block for each of `ids`.
   Task<absl::StatusOr<pb::ShardResponse>> FetchBlocks(ShardScope scope, pb::NodeMethod method,
                                                       PackedIds ids);

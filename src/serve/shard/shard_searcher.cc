@@ -57,7 +57,8 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
 
 Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
                                                         std::span<ShardTask* const> tasks,
-                                                        AdmissionTicket& ticket) {
+                                                        AdmissionTicket& ticket,
+                                                        ScanDivision division) {
   Duration selection_time{0};
   // Also if the scan misses its deadline or is cancelled.
   const absl::Cleanup record_service_time = [&] {
@@ -79,8 +80,15 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
       scanners[i]->Scan(list, std::exchange(next_data, {}));
     }
   };
-  CO_ASSIGN_OR_RETURN(ListLoader::ReadResult read,
-                      co_await lists_.ReadLists(scope, lists.ids(), ticket, scan_list));
+  const bool is_divided = !division.parts.empty();
+  ListLoader::ReadResult read;
+  if (is_divided) {
+    CO_ASSIGN_OR_RETURN(read.cost, co_await divided_scanner_.ScanLists(
+                                       scope, tasks.front()->vector, std::move(division),
+                                       scanners.front()->shard_scanner(), ticket));
+  } else {
+    CO_ASSIGN_OR_RETURN(read, co_await lists_.ReadLists(scope, lists.ids(), ticket, scan_list));
+  }
   if (!read.missing_ids.empty()) {
     const auto scan_fetched_list = [&](size_t index, std::string_view list, std::string_view) {
       for (const uint32_t i : lists.FindScanIndices(read.missing_ids[index])) {
@@ -98,12 +106,21 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
       if (task.NeedsStatistics()) selection_time += duration;
       read.cost.scan_time += duration;
     };
-    if (IsLongTask(task)) {
+    if (IsLongTask(task) || is_divided) {
       // A hedge may write the output of `task` meanwhile.
       ShardTask output;
       const auto select_output = [&] { select_results(output); };
-      CO_RETURN_IF_ERROR(
-          co_await offloader_.RunComputation(select_output, scope.priority, scope.deadline));
+      if (IsLongTask(task)) {
+        CO_RETURN_IF_ERROR(
+            co_await offloader_.RunComputation(select_output, scope.priority, scope.deadline));
+      } else {
+        select_output();
+      }
+      if (scanners[i]->shard_scanner().LacksEntries()) {
+        divided_scanner_.RecordLackOfEntries();
+        ticket.ExtendReading(task.lists.size() * scope.data().codec().list_bytes());
+        co_return co_await ScanLists(scope, tasks, ticket);
+      }
       task.result = std::move(output.result);
       task.statistics = std::move(output.statistics);
       task.tuples = std::move(output.tuples);
@@ -115,6 +132,14 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   }
   co_return read.cost;
+}
+
+Task<absl::StatusOr<pb::ShardResponse>> ShardSearcher::ScanPart(ShardScope scope,
+                                                                const ShardTask& task,
+                                                                Duration max_wait) {
+  const auto scanner = scanners_.AcquireObject();
+  const absl::Cleanup release_entries = [&] { scanner->ReleaseEntries(); };
+  co_return co_await divided_scanner_.AnswerPart(scope, task, max_wait, scanner->shard_scanner());
 }
 
 }  // namespace flashvec

@@ -7,6 +7,7 @@
 #include "index/query/query_plan.h"
 #include "index/query/task_scanner.h"
 #include "serve/shard/computation_offloader.h"
+#include "serve/shard/divided_scan.h"
 #include "serve/shard/list_loader.h"
 #include "serve/shard/scan_time_estimator.h"
 #include "serve/shard/written_row_searcher.h"
@@ -35,9 +36,13 @@ class ShardSearcher {
 
   // `query` is canonical. Scoring a task with a threshold selects its lists.
   Task<absl::Status> ScoreGroups(ShardScope scope, std::span<const float> query, ShardTask& task);
-  // Reads a list once, even if several of `tasks` have it.
+  // Reads a list once, even if several of `tasks` have it. `division` is empty or the result of
+  // DivideScan for them.
   Task<absl::StatusOr<ReadCost>> ScanLists(ShardScope scope, std::span<ShardTask* const> tasks,
-                                           AdmissionTicket& ticket);
+                                           AdmissionTicket& ticket, ScanDivision division = {});
+  // Answers NODE_METHOD_SCAN_PART, whose inputs are those of `task`.
+  Task<absl::StatusOr<pb::ShardResponse>> ScanPart(ShardScope scope, const ShardTask& task,
+                                                   Duration max_wait);
 
  private:
   Task<absl::Status> FetchMissingGroups(ShardScope scope, GroupSet& groups);
@@ -45,6 +50,7 @@ class ShardSearcher {
   ThreadContext& context_;
   GroupCache* const group_cache_ = context_.options.group_cache;
   ListLoader lists_{context_};
+  DividedScanner divided_scanner_{context_, lists_};
   ComputationOffloader offloader_{context_.loop, context_.admission};
   WrittenRowSearcher written_rows_{context_.loop, offloader_};
   ObjectPool<TaskScanner> scanners_{/*max_idle_count=*/32};

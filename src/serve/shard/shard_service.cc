@@ -6,7 +6,6 @@
 
 #include <absl/strings/str_format.h>
 
-#include "index/query/shared_lists.h"
 #include "serve/delta/delta_follower.h"
 #include "serve/shard/row_lookup.h"
 
@@ -140,11 +139,16 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   CO_ASSIGN_OR_RETURN(const auto filter, scope.pinned.CompileFilter(request.filter(), &request));
   const bool is_scan = method != pb::NODE_METHOD_SCORE_GROUPS;
   std::vector<ShardTask> tasks;
-  CO_ASSIGN_OR_RETURN(
-      tasks.emplace_back(),
-      CreateTask(codec, request, request, method == pb::NODE_METHOD_SCAN_LISTS, filter.get()));
+  CO_ASSIGN_OR_RETURN(tasks.emplace_back(), CreateTask(codec, request, request,
+                                                       method == pb::NODE_METHOD_SCAN_LISTS ||
+                                                           method == pb::NODE_METHOD_SCAN_PART,
+                                                       filter.get()));
   if (method == pb::NODE_METHOD_SEARCH_WRITTEN_ROWS) {
     co_return co_await SearchWrittenRows(searcher, scope, request, filter.get());
+  }
+  if (method == pb::NODE_METHOD_SCAN_PART) {
+    co_return co_await searcher.ScanPart(scope, tasks.front(),
+                                         std::chrono::microseconds(request.max_wait_us()));
   }
   pb::ShardResponse response;
   std::vector<pb::ShardResponse*> outputs = {&response};
@@ -164,14 +168,16 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   }
   if (!is_scan) co_return response;
 
-  const size_t byte_count = SharedLists(scans).ids().size() * codec.list_bytes();
   AdmissionTicket ticket(searcher.context().admission, scope.priority, scope.deadline);
+  ScanDivision division = DivideScan(searcher.context(), scope, scans, ticket.EstimateWait());
+  const size_t byte_count = division.CountLocalLists(scans) * codec.list_bytes();
   if (absl::Status status = co_await ticket.AdmitScan(byte_count); !status.ok()) {
     searcher.context().counters.RecordEvent(Event::kShardRefusal);
     co_return status;
   }
   ticket.StartReading(byte_count);
-  CO_ASSIGN_OR_RETURN(const ReadCost cost, co_await searcher.ScanLists(scope, scans, ticket));
+  CO_ASSIGN_OR_RETURN(const ReadCost cost,
+                      co_await searcher.ScanLists(scope, scans, ticket, std::move(division)));
   for (size_t i = 0; i < tasks.size(); ++i) WriteScanOutput(tasks[i], *outputs[i]);
   response.set_drive_reads(cost.read_count);
   response.set_drive_bytes_read(cost.byte_count);

@@ -17,6 +17,7 @@ void LocalPartition::AppendGroup(std::optional<GroupBlock> block) {
       runs.push_back({.first_list = block->first_list(), .first_block = CountLists()});
     }
     runs.back().list_count += block->list_count();
+    group_starts.emplace_back(block->first_list().index, group_blocks.size());
   }
   group_blocks.push_back(std::move(block));
 }
@@ -47,6 +48,15 @@ std::optional<DriveLocation> LocalShard::FindList(ListId id) const {
   const std::optional<uint32_t> block = entry->second->FindBlock(id);
   if (!block) return std::nullopt;
   return entry->second->lists.Locate(*block);
+}
+
+std::optional<GroupId> LocalShard::FindGroupOfList(ListId id) const {
+  const auto entry = partitions_.find(id.partition);
+  if (entry == partitions_.end() || !entry->second->FindBlock(id)) return std::nullopt;
+  const auto& starts = entry->second->group_starts;
+  const auto next_start = std::ranges::upper_bound(starts, std::pair(id.index, UINT32_MAX));
+  if (next_start == starts.begin()) return std::nullopt;
+  return GroupId{id.partition, std::prev(next_start)->second};
 }
 
 }  // namespace flashvec

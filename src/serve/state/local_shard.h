@@ -41,6 +41,8 @@ struct LocalPartition {
   uint64_t first_group_bits = 0;
   // Ascending. They have no gaps in `lists`, so the lists of a group are spread over the drives.
   std::vector<ListRun> runs;
+  // The index of the first list of each group that the shard holds, and that of the group.
+  std::vector<std::pair<uint32_t, uint32_t>> group_starts;
   StripedExtent lists;
   // The size of the copy of `group_blocks` that follows the runs in `lists`, or 0 without one.
   uint64_t stored_group_bytes = 0;
@@ -53,9 +55,10 @@ class LocalShard {
 
   explicit LocalShard(PartitionMap partitions) : partitions_(std::move(partitions)) {}
 
-  // Both accept any id, and return nothing if it is not in this shard.
+  // These accept any id, and return nothing if it is not in this shard.
   const GroupBlock* FindGroupBlock(GroupId id) const;
   std::optional<DriveLocation> FindList(ListId id) const;
+  std::optional<GroupId> FindGroupOfList(ListId id) const;
 
   const PartitionMap& partitions() const { return partitions_; }
 

@@ -8,6 +8,8 @@
 #include <utility>
 
 #include <gmock/gmock.h>
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
 
 #include "rpc/native/load_word.h"
 #include "rpc/native/rpc_channel.h"
@@ -259,6 +261,120 @@ TEST_F(QueryPathTest, ScansStalledDrivesIfNoOtherReplicaAnswers) {
   PostView(1, std::move(view));
   nodes_[1]->thread().IsIdle();
   ExpectReferenceAnswer(MakeRequest(0, 3000));
+}
+
+class DividedScanTest : public QueryPathTest {
+ protected:
+  static constexpr Duration kTimePerMegabyte = std::chrono::seconds(30);
+
+  // Node 0 then expects its scans to take kTimePerMegabyte.
+  void StartSlowNodes() {
+    nodes_.clear();
+    StartNodes();
+    const auto report_slow_reads = [&context = nodes_[0]->thread().searcher().context()] {
+      const TimePoint now = context.loop.GetTime();
+      AdmissionTicket ticket(context.admission, Priority::kBatch, now);
+      for (Duration age = kTimePerMegabyte; age > Duration(); age -= std::chrono::milliseconds(1)) {
+        ticket.CompleteBytes(/*byte_count=*/0, now - age);
+      }
+    };
+    asio::post(nodes_[0]->thread().io(), asio::use_future(report_slow_reads)).get();
+  }
+
+  // Its timeout is the expected time of its scans on node 0.
+  v1::SearchRequest MakeLateRequest() {
+    v1::SearchRequest request = MakeRequestWithHome(0, /*k=*/3000);
+    request.set_priority(v1::PRIORITY_INTERACTIVE);
+    const size_t byte_count = Search(request, /*node=*/2)->cost().lists_scanned() *
+                              GetVersion().data->codec().list_bytes();
+    request.set_timeout_us(byte_count * kTimePerMegabyte / std::chrono::seconds(1));
+    return request;
+  }
+
+  uint64_t CountScannedParts() const {
+    return nodes_[1]->GetEventCount("scan_parts") + nodes_[2]->GetEventCount("scan_parts");
+  }
+};
+
+TEST_F(DividedScanTest, HelpersGiveTheReferenceAnswer) {
+  // A helper that the machine delays is abandoned.
+  EXPECT_TRUE(WaitUntil([&] {
+    StartSlowNodes();
+    ExpectReferenceAnswer(MakeLateRequest());
+    return CountScannedParts() > 0 && nodes_[0]->GetEventCount("repeated_scans") == 0;
+  }));
+}
+
+TEST_F(DividedScanTest, DividesNeitherABatchQueryNorOneWithEnoughTime) {
+  StartSlowNodes();
+  v1::SearchRequest request = MakeLateRequest();
+  request.set_priority(v1::PRIORITY_BATCH);
+  ExpectReferenceAnswer(request);
+  request = MakeLateRequest();
+  request.set_timeout_us(3 * request.timeout_us());
+  ExpectReferenceAnswer(request);
+  EXPECT_EQ(nodes_[0]->GetEventCount("divided_scans"), 0);
+}
+
+// Node 2 has the other replica of shard 0, and node 1 can do all remaining work.
+TEST_F(DividedScanTest, ScansThePartsOfAPausedHelperItself) {
+  StartSlowNodes();
+  const v1::SearchRequest request = MakeLateRequest();
+  WaitForResponsivePeers(2);
+  nodes_[2]->Pause();
+  ExpectReferenceAnswer(request);
+  EXPECT_GT(nodes_[0]->GetEventCount("divided_scans"), 0);
+}
+
+TEST_F(DividedScanTest, ScansThePartsOfARefusingHelperItself) {
+  StartSlowNodes();
+  const v1::SearchRequest request = MakeLateRequest();
+  ServingView view = MakeView(2);
+  view.indexes["test"].versions.clear();
+  PostView(2, std::move(view));
+  nodes_[2]->thread().IsIdle();
+  WaitForResponsivePeers(2);
+  ExpectReferenceAnswer(request);
+  EXPECT_GT(nodes_[0]->GetEventCount("divided_scans"), 0);
+  EXPECT_EQ(nodes_[2]->GetEventCount("scan_parts"), 0);
+}
+
+TEST_F(DividedScanTest, RepeatsTheScanIfAPartHasTooFewEntries) {
+  StartNodes();
+  ShardSearcher& searcher = nodes_[0]->thread().searcher();
+  const auto view = std::make_shared<const ServingView>(MakeView(0));
+  const IndexView& index = view->indexes.at("test");
+  const PinnedVersion pinned{.view = view, .index = &index, .version = index.FindVersion(1)};
+  const ShardScope scope{pinned, /*shard=*/0, Clock::now() + std::chrono::minutes(1)};
+  ShardTask task{.limit = 500, .vector = GetVersion().vectors.row(0)};
+  for (const auto& [id, partition] : scope.route().local->partitions()) {
+    for (const ListRun& run : partition->runs) {
+      for (uint32_t i = 0; i < run.list_count; ++i) {
+        task.lists.push_back({id, run.first_list.index + i});
+      }
+    }
+  }
+  const auto scan_task = [&](ScanDivision division) {
+    std::promise<absl::Status> status;
+    const auto run_scan = [&]() -> Task<> {
+      AdmissionTicket ticket(searcher.context().admission, scope.priority, scope.deadline);
+      ShardTask* const tasks[] = {&task};
+      status.set_value((co_await searcher.ScanLists(scope, tasks, ticket, division)).status());
+    };
+    asio::post(nodes_[0]->thread().io(),
+               [&] { nodes_[0]->thread().requests().AddTask(run_scan()); });
+    EXPECT_OK(status.get_future().get());
+    nodes_[0]->thread().IsIdle();
+    return std::exchange(task.result, {});
+  };
+  const ShardResult expected = scan_task({});
+  EXPECT_TRUE(WaitUntil([&] {
+    const ShardResult result =
+        scan_task({.parts = {{.helper = 2, .shard = 0, .lists = task.lists, .result_count = 0}}});
+    EXPECT_EQ(result.ids, expected.ids);
+    EXPECT_EQ(result.distances, expected.distances);
+    return nodes_[0]->GetEventCount("repeated_scans") > 0;
+  }));
 }
 
 TEST_F(QueryPathTest, FailsOverUntilNoReplicaIsLeft) {
