@@ -3,6 +3,7 @@
 import base64
 import json
 import shutil
+import time
 
 import pytest
 
@@ -152,7 +153,9 @@ def test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once(start
     path = index.list_segment_paths()[7]
     contents = path.read_bytes()
     restart_processes(cluster, ["controller0"], lambda: overwrite_file(path))
-    cluster.run("delete", "items", 20, timeout_ms=60_000)
+    # An id that was generated after the damaged write is accepted.
+    request_id = f"fv-{int(time.time()) + 1}-{'0' * 32}"
+    cluster.run("delete", "items", 20, timeout_ms=60_000, request_id=request_id)
     assert "repair-log" in cluster.run_failing("delete", "items", 8, request_id="delete-8")
     path.write_bytes(contents)
     assert index.delete_row(8) == 8

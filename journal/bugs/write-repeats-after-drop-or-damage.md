@@ -10,12 +10,12 @@ then claimed to have all ids of that range.
 
 **Fix.** The start marker of a dropped log keeps the ids, and a call with the same id and contents is refused, as for
 [denials](repeated-denial-after-drop.md). A leader remembers what it has skipped, leaves that range out of its copies,
-and reads it again before each commit. Meanwhile it refuses unknown ids of no known age, until the object is restored,
+and reads it again before each commit. Meanwhile it refuses unknown ids that may be as old as that segment, until the object is restored,
 or `repair-log` or a build from files gives it up.
 
 **Cost.** 40 bytes for each remembered call of a dropped index. During such damage, each commit takes about three more
-requests to the store, and writes with the caller's own ids are refused, as are the later calls of a file. Generated ids
-are not, so a client's retry across both the damage and a change of leader can still apply twice.
+requests to the store, and writes with the caller's own ids are refused, as are the later calls of a file. A generated id passes if it states a later time than the next write, so a retry from a client
+whose clock is ahead can still apply twice. So can any call whose segment is damaged after a build from files has merged it.
 
 **Tests.** `test_write_that_is_repeated_after_a_drop_is_refused`,
 `test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once`, `LogWriterTest`.

@@ -25,10 +25,11 @@ absl::StatusOr<uint64_t> AppendId(LogWriter& writer, uint64_t id) {
   return writer.AppendCalls({&call, 1}).front();
 }
 
-// The request id states the current time.
-absl::StatusOr<uint64_t> AppendWithGeneratedId(LogWriter& writer, uint64_t id) {
+// By default, the request id states a time after all earlier calls.
+absl::StatusOr<uint64_t> AppendWithGeneratedId(LogWriter& writer, uint64_t id,
+                                               int64_t unix_seconds = GetUnixSeconds() + 60) {
   pb::AppendRequest call = CreateDeleteCall(id, id);
-  call.set_id_unix_seconds(GetUnixSeconds());
+  call.set_id_unix_seconds(unix_seconds);
   return writer.AppendCalls({&call, 1}).front();
 }
 
@@ -184,6 +185,8 @@ TEST_F(LogWriterTest, RequestOfATemporarilyDamagedSegmentAppliesOnce) {
   FlipBit(6, kSegmentHeaderBytes);
   LogWriter damaged_writer(log_, 3);
   EXPECT_THAT(AppendId(damaged_writer, 6), IsError(StatusCode::kFailedPrecondition, "repair-log"));
+  EXPECT_THAT(AppendWithGeneratedId(damaged_writer, 6, GetUnixSeconds() - 60),
+              IsError(StatusCode::kFailedPrecondition, "repair-log"));
   // The segment of revision 8 would otherwise have the entries of all earlier revisions.
   for (const uint64_t id : {7, 8}) EXPECT_EQ(AppendWithGeneratedId(damaged_writer, id).value(), id);
   FlipBit(6, kSegmentHeaderBytes);

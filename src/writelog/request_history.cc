@@ -69,6 +69,9 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
     ASSIGN_OR_RETURN(const Segment segment, ReadCoveringSegment(log, revision));
     // A log that continues with a gap has given up its lost end.
     if (PrecedesLostSegment(segment, revision) && !precedes_gap) {
+      if (!HasSkippedSegments()) {
+        skipped_unix_seconds_ = entries_.empty() ? unix_seconds : entries_.front().unix_seconds;
+      }
       skipped_revisions_.push_back(revision);
     }
     precedes_gap = segment.message.is_gap();
@@ -114,11 +117,11 @@ absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call,
         entry->second->revision, call.index()));
   }
   if (HasSkippedSegments() && skipped_revisions_.front() > replaced_revision &&
-      call.id_unix_seconds() == 0) {
+      call.id_unix_seconds() <= skipped_unix_seconds_) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "this request_id may be that of a write up to revision %d, whose object in the write log "
         "is missing or damaged; restore the object, give up its writes with `flashvec repair-log "
-        "%s`, or omit request_id if the call is no repetition",
+        "%s`, or use a newly generated request_id if the call is no repetition",
         skipped_revisions_.front(), call.index()));
   }
   if (entries_.size() < kMaxRequestHistorySize) return absl::OkStatus();

@@ -81,6 +81,8 @@ class RequestHistory {
   int64_t forgotten_unix_seconds_ = 0;
   // The last revision of each range of skipped calls, descending.
   std::vector<uint64_t> skipped_revisions_;
+  // No skipped call was committed later.
+  int64_t skipped_unix_seconds_ = 0;
 };
 
 }  // namespace flashvec
