@@ -21,6 +21,14 @@ running. It first ran once for each collection, and a test that swapped the stor
 to the collection in progress. It now follows each listing of garbage. It still cannot see a copy that is in progress, or
 a swap between itself and the deletion, so the runbook stops the controllers.
 
+A backup that is copied over the store leaves the newest record in place, but brings back older ones. A leader keeps three objects of
+a record, and never has more than four, because it deletes any surplus before it writes. The removal of a version takes two records, so a copy
+makes at least five. They count as a backup if one lists a deleted version whose manifest is present again. A marker for each collected
+version would need one more upload, and has to expire.
+
+Nothing shows a copy in progress. Until its catalog objects arrive, its objects look like the late output of a worker, and a copy can pause for
+longer than any delay of the collection. `test_backup_that_is_being_copied_under_a_running_leader_is_kept` is expected to fail.
+
 ## Resolution
 
 Emptying etcd and the state directories would make the backup the newest catalog, but loses the denials since the backup.

@@ -1,38 +1,29 @@
 """Open bugs of backups that are restored without the runbook; see the README."""
 
-import os
 import shutil
 
 import pytest
 
 from harness import wait_until
-from harness.etcd_data import restart_etcd_from_snapshot, save_etcd_snapshot
-from harness.runbook import SmallIndex
-from test_backup_restore import SETTINGS, back_up_store
+from test_runbooks import back_up_store, start_index, wait_until_collected
 
 
 @pytest.mark.xfail(
-    reason="the store's newer catalog objects override the backup's",
+    reason="until its catalog objects arrive, a backup looks like a worker's late output",
     raises=AssertionError,
     strict=True,
 )
-def test_backup_that_is_copied_over_the_store_is_served_or_reported(start_cluster):
-    settings = SETTINGS | {"controller.garbage_collection_interval_s": 1}
-    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1, settings=settings)
-    SmallIndex(cluster)
-    store_directory = cluster.directory / "store"
-    save_etcd_snapshot(cluster)
+def test_backup_that_is_being_copied_under_a_running_leader_is_kept(start_cluster):
+    cluster = start_index(start_cluster).cluster
     back_up_store(cluster)
     cluster.run("drop", "items")
-    # The controller deletes objects only after the store's catalog has the drop.
-    wait_until(lambda: not any(files for *_, files in os.walk(store_directory / "builds/items")))
-
-    for name in ("controller0", "node0"):
-        cluster.kill(name)
-    shutil.rmtree(cluster.directory / "node0/state")
-    shutil.copytree(cluster.directory / "backup", store_directory, dirs_exist_ok=True)
-    restart_etcd_from_snapshot(cluster)
-    cluster.restart("controller0", "node0")
-    status = cluster.run("status", check=False)
-    is_reported = "adopt-store" in status.stdout + status.stderr
-    assert is_reported or "serving" in cluster.run("versions", "items").stdout
+    wait_until_collected(cluster, "items")
+    paths = [cluster.directory / name / "builds" for name in ("backup", "store")]
+    cluster.pause("controller0")
+    shutil.copytree(*paths, dirs_exist_ok=True)
+    cluster.resume("controller0")
+    try:
+        wait_until(lambda: not list(paths[1].glob("items/*")), timeout=60)
+    except AssertionError:
+        return
+    raise AssertionError("the copied objects were deleted")

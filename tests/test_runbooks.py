@@ -202,6 +202,54 @@ def test_adoption_keeps_the_denials_of_an_index_that_was_created_again(start_clu
     index.check_rows(index.delete_row(2))
 
 
+def wait_until_collected(cluster, name):
+    for pattern in (f"store/builds/{name}/*", f"store/log/{name}/segments/*"):
+        wait_until(lambda pattern=pattern: not list(cluster.directory.glob(pattern)))
+
+
+def copy_backup_over_store(cluster):
+    shutil.copytree(cluster.directory / "backup", cluster.directory / "store", dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("other_fault", ["none", "lost_etcd", "created_again"])
+def test_backup_that_is_copied_over_the_store_is_kept_until_it_is_adopted(
+    start_cluster, other_fault
+):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    back_up_store(cluster)
+    backed_up_ids = set(index.live_ids)
+    index.delete_row(3)
+    cluster.run("drop", "items")
+    wait_until_collected(cluster, "items")
+    if other_fault == "created_again":
+        index = SmallIndex(cluster)
+        backed_up_ids = set(index.live_ids)
+
+    def restore_store():
+        copy_backup_over_store(cluster)
+        if other_fault == "lost_etcd":
+            restart_etcd_empty(cluster)
+
+    restart_processes(cluster, ["controller0", "worker0"], restore_store)
+    wait_until(lambda: "adopt-store" in cluster.run("status", check=False).stderr)
+    wait_for_log_message(cluster, "garbage collection is incomplete")
+    assert "adopt-store" in cluster.run_failing("status")
+    backup_keys = list_object_keys(cluster.directory / "backup")
+    assert backup_keys <= list_object_keys(cluster.directory / "store")
+
+    output = run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    if other_fault == "created_again":
+        assert "Index items was created again" in output
+        # A build replays no write of the dropped index.
+        index.build_export(k_range="100:1000")
+    else:
+        cluster.run("publish", "items", 1)
+    index.live_ids = backed_up_ids
+    index.check_rows(index.delete_row(2))
+    wait_until(lambda: cluster.run("status", check=False).returncode == 0)
+
+
 def test_restore_of_only_the_catalog_objects_needs_no_step(start_cluster):
     index = start_index(start_cluster)
     cluster = index.cluster

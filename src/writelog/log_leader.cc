@@ -411,6 +411,16 @@ absl::StatusOr<v1::RepairLogResponse> LogLeader::RepairLog(const std::string& in
   if (backup == nullptr) RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
   std::unique_lock writer_lock(log->writer_mutex);
   RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
+  if (backup != nullptr) {
+    // A later start marker hides the segments of a backup that was copied over the store, and may
+    // be the only object with the head.
+    ASSIGN_OR_RETURN(const uint64_t marker_revision, log->stored.FindStartRevision());
+    const uint64_t needed_revision = FindFirstNeededRevision(*backup, marker_revision);
+    if (needed_revision < marker_revision) {
+      RETURN_IF_ERROR(log->writer->AdvanceRevision(log->writer->head_revision() + 1));
+      PublishHead(*log);
+    }
+  }
   writer_lock.unlock();
 
   // The record is read later, so trimming cannot have passed its trimmed revision.

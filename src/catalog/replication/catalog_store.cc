@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include <absl/strings/numbers.h>
@@ -13,6 +14,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/denylist_record.h"
 #include "catalog/record_migration.h"
 #include "catalog/records.h"
 #include "storage/objects/object_store.h"
@@ -27,6 +29,8 @@ constexpr std::string_view kClusterPrefix = "catalog/cluster";
 constexpr std::string_view kIndexPrefix = "catalog/indexes";
 // An operator can return to an older object by deleting a corrupt one.
 constexpr size_t kKeptObjectCount = 3;
+// A leader never leaves more objects of a record, even if its deletions fail.
+constexpr size_t kMaxObjectCount = kKeptObjectCount + 1;
 
 // The names of one record sort by version. Records before format 3 have no term.
 std::string GetObjectName(RecordVersion version, std::string_view bytes) {
@@ -100,18 +104,103 @@ absl::Status ReadIndexes(ObjectStore& store, std::string_view prefix, StoredCata
   return absl::OkStatus();
 }
 
-// IsRestoredBackup for the listed `objects` of `index`, which are read only if all are too old.
-absl::StatusOr<bool> AreRestoredBackup(ObjectStore& store, const std::vector<ObjectInfo>& objects,
-                                       const pb::IndexRecord& index) {
+absl::StatusOr<bool> HasObject(ObjectStore& store, const pb::ObjectRef& ref) {
+  const absl::Status status = store.Read(ref.key()).status();
+  if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+  return status.ok();
+}
+
+// Whether `store` has, or if not `is_present` lacks, a version that only `record` lists.
+absl::StatusOr<bool> HasOwnVersion(ObjectStore& store, const pb::IndexRecord& record,
+                                   const pb::IndexRecord& other, bool is_present) {
+  for (const auto& [version, version_record] : record.versions()) {
+    if (other.versions().contains(version)) continue;
+    ASSIGN_OR_RETURN(const bool has_manifest, HasObject(store, GetManifestRef(version_record)));
+    if (has_manifest == is_present) return true;
+  }
+  return false;
+}
+
+// For a store whose newest record of `index` is older than one that it has held. That is a backup
+// if the store's versions are also those of that time.
+absl::StatusOr<std::optional<pb::IndexRecord>> FindReplacingBackup(ObjectStore& store,
+                                                                   const pb::IndexRecord& index) {
+  StoredCatalog catalog;
+  RETURN_IF_ERROR(ReadIndexes(store, GetIndexPrefix(index.name()), catalog));
+  const pb::IndexRecord& stored = *catalog.records.indexes[index.name()];
+  if (GetRecordVersion(stored) >= GetStoredVersion(index) || stored.versions().empty()) {
+    return std::nullopt;
+  }
+  ASSIGN_OR_RETURN(const bool has_garbage,
+                   HasOwnVersion(store, stored, index, /*is_present=*/true));
+  if (has_garbage) return stored;
+  ASSIGN_OR_RETURN(const bool lacks_version,
+                   HasOwnVersion(store, index, stored, /*is_present=*/false));
+  return lacks_version ? std::optional(stored) : std::nullopt;
+}
+
+// For a store in which deleted `objects` of `index` have reappeared. They are a backup if a deleted
+// version has too. Prefers the newest record whose manifests and denylist are all present.
+absl::StatusOr<std::optional<pb::IndexRecord>> FindAddedBackup(
+    ObjectStore& store, const std::vector<ObjectInfo>& objects, const pb::IndexRecord& index) {
+  std::optional<pb::IndexRecord> backup;
+  for (const ObjectInfo& object : std::views::reverse(objects)) {
+    if (ParseObjectVersion(object) >= GetStoredVersion(index)) continue;
+    StoredCatalog catalog;
+    ASSIGN_OR_RETURN(const auto stored,
+                     ReadNewerRecord<pb::IndexRecord>(store, object.key, index.name(), catalog));
+    if (stored == nullptr) continue;
+    ASSIGN_OR_RETURN(const bool has_garbage,
+                     HasOwnVersion(store, *stored, index, /*is_present=*/true));
+    if (!has_garbage) continue;
+    ASSIGN_OR_RETURN(bool is_incomplete,
+                     HasOwnVersion(store, *stored, index, /*is_present=*/false));
+    if (!is_incomplete && HasDenylistObject(*stored)) {
+      ASSIGN_OR_RETURN(const bool has_denylist, HasObject(store, GetDenylistObject(*stored)));
+      is_incomplete = !has_denylist;
+    }
+    if (!is_incomplete) return *stored;
+    if (!backup) backup = *stored;
+  }
+  return backup;
+}
+
+// FindRestoredBackup for the listed `objects` of `index`, which are read only if all are too old or
+// there are too many.
+absl::StatusOr<std::optional<pb::IndexRecord>> FindBackupAmong(
+    ObjectStore& store, const std::vector<ObjectInfo>& objects, const pb::IndexRecord& index) {
   const auto is_too_old = [&](const ObjectInfo& object) {
     return ParseObjectVersion(object) < GetStoredVersion(index);
   };
-  if (objects.empty() || !std::ranges::all_of(objects, is_too_old)) return false;
-  ASSIGN_OR_RETURN(const pb::IndexRecord stored, ReadStoredIndex(store, index.name()));
-  return IsRestoredBackup(store, stored, index);
+  if (!objects.empty() && std::ranges::all_of(objects, is_too_old)) {
+    return FindReplacingBackup(store, index);
+  }
+  const auto is_record = [](const ObjectInfo& object) {
+    return ParseObjectVersion(object).has_value();
+  };
+  if (std::cmp_less_equal(std::ranges::count_if(objects, is_record), kMaxObjectCount)) {
+    return std::nullopt;
+  }
+  return FindAddedBackup(store, objects, index);
 }
 
-absl::Status CheckForRestoredIndexes(const std::vector<std::string>& names) {
+// Adds the name of each index with a backup among `objects` to `restored_names`.
+absl::Status ListRestoredIndexes(ObjectStore& store, const std::vector<ObjectInfo>& objects,
+                                 const CatalogRecords& records,
+                                 std::set<std::string>& restored_names) {
+  std::map<std::string, std::vector<ObjectInfo>> objects_by_prefix;
+  for (const ObjectInfo& object : objects) {
+    objects_by_prefix[object.key.substr(0, object.key.rfind('/'))].push_back(object);
+  }
+  for (const auto& [name, index] : records.indexes) {
+    ASSIGN_OR_RETURN(const auto backup,
+                     FindBackupAmong(store, objects_by_prefix[GetIndexPrefix(name)], *index));
+    if (backup) restored_names.insert(name);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckForRestoredIndexes(const std::set<std::string>& names) {
   if (names.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "the object store has returned to an earlier state of index ", absl::StrJoin(names, ", "),
@@ -126,25 +215,29 @@ absl::Status WriteRecord(ObjectStore& store, std::string_view prefix, const Reco
                          std::vector<ObjectInfo> objects) {
   const std::string bytes = record.SerializeAsString();
   const std::string key = absl::StrCat(prefix, "/", GetObjectName(GetRecordVersion(record), bytes));
-  RETURN_IF_ERROR(store.Write(key, bytes));
-
   std::erase_if(objects, [&](const ObjectInfo& object) { return object.key >= key; });
-  for (size_t position = 0; position + kKeptObjectCount <= objects.size(); ++position) {
-    RETURN_IF_ERROR(store.Delete(objects[position].key));
-  }
-  return absl::OkStatus();
+  size_t deleted_count = 0;
+  const auto delete_oldest = [&](size_t kept_count) {
+    for (; deleted_count + kept_count < objects.size(); ++deleted_count) {
+      RETURN_IF_ERROR(store.Delete(objects[deleted_count].key));
+    }
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(delete_oldest(kMaxObjectCount - 1));
+  RETURN_IF_ERROR(store.Write(key, bytes));
+  return delete_oldest(kKeptObjectCount - 1);
 }
 
 // Returns whether the store had `stored_version` of the record. Instead of replacing a restored
 // backup, adds the name to `restored_names`.
 absl::StatusOr<bool> WriteIndexRecord(ObjectStore& store, const pb::IndexRecord& index,
                                       RecordVersion stored_version,
-                                      std::vector<std::string>& restored_names) {
+                                      std::set<std::string>& restored_names) {
   const std::string prefix = GetIndexPrefix(index.name());
   ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(prefix));
-  ASSIGN_OR_RETURN(const bool is_restored, AreRestoredBackup(store, objects, index));
-  if (is_restored) {
-    restored_names.push_back(index.name());
+  ASSIGN_OR_RETURN(const auto backup, FindBackupAmong(store, objects, index));
+  if (backup) {
+    restored_names.insert(index.name());
     return false;
   }
   RETURN_IF_ERROR(WriteRecord(store, prefix, index, objects));
@@ -165,12 +258,6 @@ absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store) {
   return catalog;
 }
 
-absl::StatusOr<pb::IndexRecord> ReadStoredIndex(ObjectStore& store, const std::string& name) {
-  StoredCatalog catalog;
-  RETURN_IF_ERROR(ReadIndexes(store, GetIndexPrefix(name), catalog));
-  return *catalog.records.indexes[name];
-}
-
 pb::StoredVersions DescribeStoredVersions(const pb::IndexRecord& index) {
   pb::StoredVersions description;
   description.set_term(index.term());
@@ -182,21 +269,10 @@ pb::StoredVersions DescribeStoredVersions(const pb::IndexRecord& index) {
   return description;
 }
 
-absl::StatusOr<bool> IsRestoredBackup(ObjectStore& store, const pb::IndexRecord& stored,
-                                      const pb::IndexRecord& index) {
-  if (GetRecordVersion(stored) >= GetStoredVersion(index) || stored.versions().empty()) {
-    return false;
-  }
-  auto versions = index.versions();
-  versions.insert(stored.versions().begin(), stored.versions().end());
-  for (const auto& [version, record] : versions) {
-    const bool is_listed = stored.versions().contains(version);
-    if (is_listed == index.versions().contains(version)) continue;
-    const absl::Status status = store.Read(GetManifestRef(record).key()).status();
-    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
-    if (status.ok() == is_listed) return true;
-  }
-  return false;
+absl::StatusOr<std::optional<pb::IndexRecord>> FindRestoredBackup(ObjectStore& store,
+                                                                  const pb::IndexRecord& index) {
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(GetIndexPrefix(index.name())));
+  return FindBackupAmong(store, objects, index);
 }
 
 absl::Status CheckStoredIndexes(ObjectStore& store, const CatalogRecords& records) {
@@ -204,19 +280,9 @@ absl::Status CheckStoredIndexes(ObjectStore& store, const CatalogRecords& record
   const std::string prefix = records.indexes.size() == 1
                                  ? GetIndexPrefix(records.indexes.begin()->first)
                                  : std::string(kIndexPrefix);
-  ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store.List(prefix));
-  std::map<std::string, std::vector<ObjectInfo>> objects_by_prefix;
-  for (ObjectInfo& object : objects) {
-    std::vector<ObjectInfo>& siblings =
-        objects_by_prefix[object.key.substr(0, object.key.rfind('/'))];
-    siblings.push_back(std::move(object));
-  }
-  std::vector<std::string> restored_names;
-  for (const auto& [name, index] : records.indexes) {
-    ASSIGN_OR_RETURN(const bool is_restored,
-                     AreRestoredBackup(store, objects_by_prefix[GetIndexPrefix(name)], *index));
-    if (is_restored) restored_names.push_back(name);
-  }
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(prefix));
+  std::set<std::string> restored_names;
+  RETURN_IF_ERROR(ListRestoredIndexes(store, objects, records, restored_names));
   return CheckForRestoredIndexes(restored_names);
 }
 
@@ -225,7 +291,7 @@ absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& record
   const pb::CatalogRecords changes = EncodeRecords(records, stored_version);
   if (changes.has_cluster()) return RepairStoredCatalog(store, records, stored_version);
   bool is_intact = true;
-  std::vector<std::string> restored_names;
+  std::set<std::string> restored_names;
   for (const pb::IndexRecord& index : changes.indexes()) {
     ASSIGN_OR_RETURN(const bool had_record,
                      WriteIndexRecord(store, index, FindRecordVersion(stored_version, index.name()),
@@ -247,7 +313,8 @@ absl::Status RepairStoredCatalog(ObjectStore& store, const CatalogRecords& recor
     if (ParseObjectName(components.back()) == version) listed_version[name] = version;
   }
   const pb::CatalogRecords changes = EncodeRecords(records, listed_version);
-  std::vector<std::string> restored_names;
+  std::set<std::string> restored_names;
+  RETURN_IF_ERROR(ListRestoredIndexes(store, objects, records, restored_names));
   for (const pb::IndexRecord& index : changes.indexes()) {
     RETURN_IF_ERROR(WriteIndexRecord(store, index, {}, restored_names).status());
   }

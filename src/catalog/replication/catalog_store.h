@@ -7,6 +7,7 @@
 // the key of a corrupt object still tells which version it held.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,16 +32,14 @@ struct StoredCatalog {
 };
 
 absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store);
-// The newest intact object of one index, or an empty record.
-absl::StatusOr<pb::IndexRecord> ReadStoredIndex(ObjectStore& store, const std::string& name);
 
 // For IndexRecord.stored_versions, once the store holds `index`.
 pb::StoredVersions DescribeStoredVersions(const pb::IndexRecord& index);
-// Whether `stored`, the record in `store`, is older than one that it has held, and the store's
-// versions are also those of that time. It may then have objects that `index` counts as garbage.
-absl::StatusOr<bool> IsRestoredBackup(ObjectStore& store, const pb::IndexRecord& stored,
-                                      const pb::IndexRecord& index);
-// Returns FAILED_PRECONDITION, with the operator's next step, if that holds for an index of
+// Returns the record of a backup that has replaced the contents of `store`, or was copied over
+// them. The store may then have objects that `index` counts as garbage.
+absl::StatusOr<std::optional<pb::IndexRecord>> FindRestoredBackup(ObjectStore& store,
+                                                                  const pb::IndexRecord& index);
+// Returns FAILED_PRECONDITION, with the operator's next step, if there is one for an index of
 // `records`.
 absl::Status CheckStoredIndexes(ObjectStore& store, const CatalogRecords& records);
 

@@ -180,12 +180,21 @@ bool ReportsNoLogError(const Catalog& catalog) {
   });
 }
 
-// The store's record if that is a backup, and otherwise `index`: a record that merely lags must not
-// undo a drop.
+// Whether `index` was created again since `backup`, and the store has a version of it too.
+absl::StatusOr<bool> IsBackupSuperseded(ObjectStore& store, const pb::IndexRecord& backup,
+                                        const pb::IndexRecord& index) {
+  if (backup.last_dropped_version() == index.last_dropped_version()) return false;
+  ASSIGN_OR_RETURN(const auto intact_versions, ListIntactVersions(store, index, index));
+  return !intact_versions.empty();
+}
+
+// The record of a backup that can be adopted, and otherwise `index`: a record that merely lags must
+// not undo a drop, and the log of a dropped index must not precede that of its successor.
 absl::StatusOr<pb::IndexRecord> ReadBackupRecord(ObjectStore& store, const pb::IndexRecord& index) {
-  ASSIGN_OR_RETURN(const pb::IndexRecord stored, ReadStoredIndex(store, index.name()));
-  ASSIGN_OR_RETURN(const bool is_backup, IsRestoredBackup(store, stored, index));
-  return is_backup ? stored : index;
+  ASSIGN_OR_RETURN(const auto backup, FindRestoredBackup(store, index));
+  if (!backup) return index;
+  ASSIGN_OR_RETURN(const bool is_superseded, IsBackupSuperseded(store, *backup, index));
+  return is_superseded ? index : *backup;
 }
 
 // If the backup will replace an index that was created again, denies its ids in that index.
@@ -229,6 +238,13 @@ absl::Status RepairLogs(CatalogEditor& editor, ObjectStore& store,
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
   for (const auto& [name, index] : catalog.indexes) {
     ASSIGN_OR_RETURN(const pb::IndexRecord backup, ReadBackupRecord(store, *index));
+    ASSIGN_OR_RETURN(const auto restored, FindRestoredBackup(store, *index));
+    if (restored && restored->last_dropped_version() != backup.last_dropped_version()) {
+      response.add_changes(absl::StrFormat(
+          "Index %s was created again after the backup, whose versions are given up; to get them "
+          "instead, drop it and restore the backup again.",
+          name));
+    }
     ASSIGN_OR_RETURN(const v1::RepairLogResponse repair, repair_log(backup));
     for (const v1::RevisionRange& range : repair.lost_ranges()) {
       response.add_changes(absl::StrFormat("Index %s has lost the writes of revisions %d to %d.",
