@@ -20,6 +20,10 @@ The interval matters only if the leader and every node are killed within it, and
 shuts down writes the key, and a new leader waits up to 2 s for the nodes' reports. A starting node reads the key too, or
 it would answer from the shortened log until the leader objects.
 
+No asynchronous record closes that interval: the store without its last segment, an etcd that lags and restarted nodes are exactly the state
+of a cluster that never got the write. Recording the head before the acknowledgement only within the 8 KiB/s would protect rarely written logs, but not the busy
+ones that nearly always have a write in the last 0.5 s. It was not built. Detection would not bring the write back either.
+
 Base revisions and reports are only lower bounds. My first design took them for the head: a missing log then looked like
 one that the served version had merged completely. Without a recorded head, only `repair-log` continues.
 
