@@ -25,6 +25,9 @@ namespace {
 
 // Of the drive space of a version. The rest is for growth and for other indexes.
 constexpr double kMaxDriveShare = 0.5;
+// Shards that were sized to fill the flash budget exceed it by up to this factor, because they hold
+// whole groups.
+constexpr double kMaxRoundingFactor = 1.05;
 
 absl::StatusOr<BlobSpan> GetStoredRowSegments(BuildHistory& history) {
   ASSIGN_OR_RETURN(const BlobSet* blobs, GetStoredRowBlobs(history));
@@ -131,7 +134,7 @@ void ChooseIdIndexLocation(const pb::BuildSpec& spec, pb::VersionManifest& manif
           : HUGE_VAL;
   pb::IdIndex& id_index = *manifest.mutable_id_index();
   id_index.set_is_on_drives(false);
-  const bool exceeds_budget = SumReplicaBytes(spec, manifest) > budget_bytes;
+  const bool exceeds_budget = SumReplicaBytes(spec, manifest) > kMaxRoundingFactor * budget_bytes;
   id_index.set_is_on_drives(true);
   const double byte_count = SumReplicaBytes(spec, manifest);
   id_index.set_is_on_drives((exceeds_budget || byte_count <= budget_bytes) &&
