@@ -16,6 +16,7 @@
 #include "index/clustering/message_consistency.h"
 #include "index/clustering/query_routes.h"
 #include "index/clustering/routing_shift.h"
+#include "index/clustering/row_demand.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -65,12 +66,19 @@ absl::StatusOr<std::function<void(pb::TaskInput&)>> PrepareClusterInputs(BuildHi
   };
 }
 
+struct ClusteredRows {
+  ClusteredPartition partition;
+  MatrixView rows;
+  // Those of the partition, of which `rows` are the first.
+  size_t total_row_count;
+  const SampleScanner& sample;
+  const ReceivedQueries& queries;
+};
+
 // Clusters up to `max_row_count` random rows of each partition of the task.
-absl::Status ClusterRows(
-    TaskContext& context, const ClusteringOptions& options, size_t max_row_count,
-    QueryReceiver& receiver,
-    absl::FunctionRef<absl::Status(const ClusteredPartition&, MatrixView, const SampleScanner&)>
-        consume) {
+absl::Status ClusterRows(TaskContext& context, const ClusteringOptions& options,
+                         size_t max_row_count, QueryReceiver& receiver,
+                         absl::FunctionRef<absl::Status(const ClusteredRows&)> consume) {
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
   ASSIGN_OR_RETURN(const IndexSpace space, ReadIndexSpace(context));
   const double weight_per_row =
@@ -83,8 +91,8 @@ absl::Status ClusterRows(
     const SampleScanner sample = MakeSampleScanner(options, records.vectors);
     ASSIGN_OR_RETURN(const ReceivedQueries queries,
                      receiver.Receive(partition, ReceivedQueries(sample)));
-    return consume(ClusterPartition(options, tree, partition, rows, queries, weight_per_row), rows,
-                   sample);
+    return consume({ClusterPartition(options, tree, partition, rows, queries, weight_per_row), rows,
+                    records.ids.size(), sample, queries});
   });
 }
 
@@ -186,14 +194,18 @@ absl::StatusOr<StagePlan> PlanSizeListsStage(BuildHistory& history) {
 absl::Status RunSizeListsTask(TaskContext& context) {
   ClusteringOptions options = GetClusteringOptions(context.spec());
   options.list_capacity = kSampledListCapacity;
-  const auto record_space = [&](const ClusteredPartition& clustered, MatrixView,
-                                const SampleScanner&) {
-    const auto& [model, state] = clustered;
+  const auto record_space = [&](const ClusteredRows& clustered) {
+    const auto& [model, state] = clustered.partition;
     pb::ListSpace& space = *context.summary().mutable_list_space();
     const uint64_t hot_count = model.hot_list_count();
     space.set_row_count(model.primary_lists_size());
     space.set_hot_entry_count(hot_count * options.list_capacity);
     space.set_cold_entry_count((state.biases_size() - hot_count) * options.list_capacity);
+    const double query_weight = SumQueryWeights(clustered.queries);
+    if (query_weight == 0 || hot_count == 0) return absl::OkStatus();
+    space.set_visited_entry_count(std::min(1.0, query_weight / context.input().query_weight()) *
+                                  space.hot_entry_count() * clustered.total_row_count /
+                                  space.row_count());
     return absl::OkStatus();
   };
   QueryReceiver receiver(context, pb::BLOB_QUERY_SUBSETS);
@@ -204,11 +216,15 @@ absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
   pb::ListSpace space;
   if (history.CountStages(pb::STAGE_SIZE_LISTS) > 0) {
     ASSIGN_OR_RETURN(const StageOutput* sizes, history.GetOutput(pb::STAGE_SIZE_LISTS));
+    ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+    const double partitions_per_task = 1.0 * tree.partition_count / sizes->summaries.size();
     for (const pb::TaskSummary& summary : sizes->summaries) {
       const pb::ListSpace& part = summary.list_space();
       space.set_row_count(space.row_count() + part.row_count());
       space.set_hot_entry_count(space.hot_entry_count() + part.hot_entry_count());
       space.set_cold_entry_count(space.cold_entry_count() + part.cold_entry_count());
+      space.set_visited_entry_count(space.visited_entry_count() +
+                                    partitions_per_task * part.visited_entry_count());
     }
   }
   StageBuilder stage(history, pb::STAGE_CLUSTER);
@@ -228,13 +244,12 @@ absl::Status RunClusterTask(TaskContext& context) {
                                                     codec, context.input().list_space()));
   QueryReceiver receiver(context, pb::BLOB_QUERY_SUBSETS);
   ShuffleWriter writer(context, pb::BLOB_QUERY_MEASUREMENTS);
-  const auto write_model = [&](const ClusteredPartition& clustered, MatrixView rows,
-                               const SampleScanner& sample) {
-    const auto& [model, state] = clustered;
-    RETURN_IF_ERROR(
-        receiver.Measure(model.partition(), MakeInitialMeasurer(clustered, sample), writer));
-    RETURN_IF_ERROR(
-        context.WriteMessage(pb::BLOB_TRIAL_ROWS, model.partition(), SelectTrialRows(model, rows)));
+  const auto write_model = [&](const ClusteredRows& clustered) {
+    const auto& [model, state] = clustered.partition;
+    RETURN_IF_ERROR(receiver.Measure(
+        model.partition(), MakeInitialMeasurer(clustered.partition, clustered.sample), writer));
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_TRIAL_ROWS, model.partition(),
+                                         SelectTrialRows(model, clustered.rows)));
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_STATE, model.partition(), state));
     return context.WriteMessage(pb::BLOB_MODEL, model.partition(), model);
   };

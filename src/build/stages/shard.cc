@@ -16,6 +16,7 @@
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "index/clustering/clustering_options.h"
+#include "index/clustering/list_copies.h"
 #include "index/clustering/shard_design.h"
 #include "index/codec_selection/codec_selection.h"
 #include "storage/objects/object_ref.h"
@@ -36,6 +37,9 @@ constexpr double kMinReservedReplicaCount = 3;
 constexpr double kSpareDriveShare = 0.5;
 // With this many, a query reads no more lists than it would in shards.
 constexpr double kMinUnshardedListCopies = 6;
+// An index whose precise lists were sized for the flash budget exceeds its estimate by at most this
+// share of its size. One that is larger has traded a replica for copies.
+constexpr double kMaxSizeErrorShare = 0.1;
 
 // The number of vectors, in those of at most kBudgetDimension components.
 double ScaleVectorCount(uint64_t vector_count, uint32_t dimension) {
@@ -145,6 +149,25 @@ double ComputeCopiesWithinFlashBudget(const pb::BuildSpec& spec, uint64_t vector
   return (node_bytes - cold_bytes / shard_count) / hot_bytes_per_copy;
 }
 
+// Returns `min_copies`, or more where the reads that they save outweigh the further tasks. Filtered
+// queries have other costs, so an index with attributes keeps `min_copies`.
+double RaiseCopiesForDemand(const pb::BuildSpec& spec, uint64_t vector_count,
+                            const pb::Codec& codec, const pb::ListSpace& space, double min_copies) {
+  if (space.visited_entry_count() == 0 || !codec.attributes().empty()) return min_copies;
+  const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
+  const double max_copies = ClusteringOptions().copies;
+  return ChooseCheapestCopies(
+      {.node_count = spec.node_count(),
+       .min_replica_count = spec.replica_count(),
+       .available_bytes =
+           ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension())),
+       .hot_bytes_per_copy = hot_bytes_per_copy,
+       .cold_bytes = cold_bytes + EstimatePreciseListBytes(vector_count, codec),
+       .visited_bytes_per_copy =
+           space.visited_entry_count() / max_copies * codec.list_bytes() / codec.list_capacity()},
+      min_copies, max_copies);
+}
+
 // The most copies of the index that the nodes together may hold.
 double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
   const double replica_count = spec.replica_count();
@@ -162,9 +185,13 @@ double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lis
       std::min(kFlashBudgetBytes * vector_count / list_bytes,
                (kMemoryCapBytes * vector_count * replica_count - router_bytes) / centroid_bytes);
   // Precise lists were sized for these replicas by an estimate, whose error must not remove one.
-  const double precise_share =
-      EstimatePreciseListBytes(lists.vector_count(), lists.codec()) / list_bytes;
-  if (copy_count >= CountReplicaCopies(spec) * (1 - precise_share)) {
+  double excess_share = EstimatePreciseListBytes(lists.vector_count(), lists.codec()) / list_bytes;
+  if (excess_share > kMaxSizeErrorShare &&
+      HasSpaceForPreciseLists(spec, lists.vector_count(), lists.codec(),
+                              SpaceLimit::kFlashBudget)) {
+    excess_share = kMaxSizeErrorShare;
+  }
+  if (copy_count >= CountReplicaCopies(spec) * (1 - excess_share)) {
     copy_count = std::max(copy_count, CountReplicaCopies(spec));
   }
   return std::min(copy_count, GetDriveBytes(spec) / list_bytes);
@@ -244,7 +271,7 @@ double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
     copies =
         std::min(copies, ComputeCopiesBesidePreciseLists(vector_count, codec, space, copy_bytes));
   }
-  return std::max(kMinListCopies, copies);
+  return RaiseCopiesForDemand(spec, vector_count, codec, space, std::max(kMinListCopies, copies));
 }
 
 ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {

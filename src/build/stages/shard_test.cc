@@ -88,6 +88,38 @@ TEST(ShardStageTest, ListCopiesLeaveEveryNodeRoomForAllHotLists) {
   EXPECT_GT(ComputeMaxListCopies(spec, 1'000'000, codec, pb::ListSpace()), 8);
 }
 
+TEST(ShardStageTest, CopiesForLargeQueriesReplaceAReplicaWithinTheFlashBudget) {
+  constexpr uint64_t kVectorCount = 10'000'000;
+  pb::VersionManifest lists;
+  lists.set_dimension(64);
+  lists.set_vector_count(kVectorCount);
+  pb::Codec& codec = *lists.mutable_codec();
+  codec.set_dimension(64);
+  codec.set_id_bits(24);
+  codec.set_list_bytes(8192);
+  codec.set_list_capacity(187);
+  codec.set_precise_list_encoding(kResidualEncoding);
+  codec.set_precise_list_code_words(24);
+  pb::BuildSpec spec;
+  spec.set_node_count(20);
+  spec.set_replica_count(2);
+  pb::ListSpace space;
+  space.set_row_count(1000);
+  space.set_hot_entry_count(8000);
+  space.set_visited_entry_count(1e6);
+  EXPECT_EQ(ComputeMaxListCopies(spec, kVectorCount, codec, space), 4);
+  space.set_visited_entry_count(1e7);
+  EXPECT_GT(ComputeMaxListCopies(spec, kVectorCount, codec, space), 7);
+
+  pb::ObjectRef& list_object = *lists.add_partitions()->mutable_lists();
+  list_object.set_size((4 * 44 + 110) * kVectorCount);
+  EXPECT_EQ(ResolveShardScheme(spec, lists).shard_count, 6);
+  list_object.set_size((7 * 44 + 110) * kVectorCount);
+  const ShardScheme scheme = ResolveShardScheme(spec, lists);
+  EXPECT_EQ(scheme.shard_count, 20);
+  EXPECT_NEAR(2 * scheme.overlap * list_object.size() / kVectorCount, 1150, 1);
+}
+
 using SizeListsStageTest = BuildFixture;
 
 TEST_F(SizeListsStageTest, ListsNearlyFillTheSpaceOfANode) {

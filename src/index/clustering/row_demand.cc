@@ -67,6 +67,14 @@ void RowDemand::ForEachRow(MatrixView rows,
                         });
 }
 
+double SumQueryWeights(const ReceivedQueries& received) {
+  double sum = 0;
+  for (const auto& [owner, subset] : received.subsets()) {
+    for (const float weight : subset.queries().weights()) sum += weight;
+  }
+  return sum * received.stride() * (kResultRampStart + kResultRampEnd + 1) / 2;
+}
+
 double SumWeights(std::span<const RowDemand::Need> needs) {
   double sum = 0;
   for (const RowDemand::Need& need : needs) sum += need.weight;

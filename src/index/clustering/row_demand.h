@@ -71,6 +71,10 @@ class RowDemand {
   ByteScanner scanner_{vectors_};
 };
 
+// The sum of the weights that `received` had before SearchSamples divided each among its results.
+// It is too high in an index whose result ramps end before kResultRampEnd.
+double SumQueryWeights(const ReceivedQueries& received);
+
 // The demand for a row.
 double SumWeights(std::span<const RowDemand::Need> needs);
 
