@@ -87,8 +87,9 @@ results. A query reads a nearly constant share of them. The constant, 2.25% at f
 | Before | 4.26-4.38 | 2.0 | 3.27 | 6,090 | 0.86%; 6.8 | 2.73%; 8.1 | 1.60%; 7.2 |
 | **7.5 copies on a ring** | 3.43 | 3.1 | 3.13 | 6,330 | 0.23%; 5.2 | 1.00%; 6.5 | 0.73%; 6.0 |
 
-**Demand weighted by cost.** A shard now takes the groups of its costly queries first, because those may skip less. By itself that lowers the
-tasks from 3.63 to 3.29 on a ring with 8 copies, and from 2.25 to 2.15 on `rec`, at equal lists and recall. The table above does not have it.
+**Demand weighted by cost lost.** In the commit "index: weight a query's demand for a shard's groups by its cost", a shard takes the groups of its costly
+queries first. That lowered the tasks from 3.63 to 3.29 and from 3.31 to 3.27 on two rings, and from 2.25 to 2.15 on `rec`. But it concentrates the large
+queries in one shard. The simulated rate with a node down fell by 2%, 11% and 1%, and the cluster missed 2.5% instead of 1.8% at 4,900/s. It is reverted.
 
 **Costs.** A shard of the ring has no spare replica while a node is down. Once over 16,384 upserted rows wait, a query calls 18 other shards for them
 instead of 5. Neither was measured here. The training takes about 13% more CPU time.

@@ -159,12 +159,11 @@ class ShardDesigner {
     return std::span(query.units).first(std::min(needed_unit_count_, query.units.size()));
   }
 
-  // A costly query reads more of its units, and may skip fewer of them.
   void AddDemands(const Cell& cell, double factor, std::span<float> demands) const {
     for (const SampledQuery& query : cell.queries) {
-      const double load = factor * query.weight * query.cost;
       for (size_t rank = 0; rank < query.units.size(); ++rank) {
-        demands[query.units[rank]] += static_cast<float>(load * rank_weights_[rank]);
+        demands[query.units[rank]] +=
+            static_cast<float>(factor * query.weight * rank_weights_[rank]);
       }
     }
   }
