@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <cstdlib>
 #include <filesystem>
+#include <map>
 #include <numeric>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -20,12 +22,16 @@
 #include "dataset/vector_reader.h"
 #include "index/kernels/exact_search.h"
 #include "rpc/write_limits.h"
+#include "storage/objects/object_ref.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 ABSL_FLAG(std::string, directory, "", "The store. A later run reuses its first version");
-ABSL_FLAG(std::string, base, "", "The rows to build and to upsert, which are shuffled");
+ABSL_FLAG(std::vector<std::string>, base, {}, "Files with the rows to build and to upsert");
+ABSL_FLAG(std::string, manifest, "",
+          "The key in the store of a version of the first --rows rows, to use as the first one. "
+          "Without it the rows are shuffled");
 ABSL_FLAG(std::string, learn, "", "The query log");
 ABSL_FLAG(std::string, queries, "", "Unseen queries");
 ABSL_FLAG(std::string, metric, "ip", "");
@@ -39,6 +45,7 @@ ABSL_FLAG(uint64_t, topic_rows, 0,
 ABSL_FLAG(double, topic_spread, 0.5, "The spread of that topic, relative to that of all rows");
 ABSL_FLAG(bool, retrain, false, "Train new lists in each round");
 ABSL_FLAG(uint64_t, threads, 4, "");
+ABSL_FLAG(bool, stages, false, "Print a table of each build's stages");
 
 namespace flashvec {
 namespace {
@@ -46,11 +53,32 @@ namespace {
 constexpr size_t kQueryCount = 500;
 constexpr size_t kK = 2000;
 
+void PrintStageTable(const LocalBuild& build) {
+  absl::PrintF(
+      "| Stage | Tasks | Seconds until 50%%, 90%% and all had ended | CPU s | MB written | "
+      "CPU s by kind of task |\n");
+  for (LocalStageStats stage : build.stages) {
+    std::map<std::string, double> cpu_seconds_by_kind;
+    for (size_t task = 0; task < stage.task_count; ++task) {
+      cpu_seconds_by_kind[pb::TaskKind_Name(stage.task_kinds[task])] +=
+          stage.task_cpu_seconds[task];
+    }
+    std::vector<double>& ends = stage.task_end_seconds;
+    std::ranges::sort(ends);
+    absl::PrintF("| %s | %d | %.1f, %.1f, %.1f | %.1f | %d |", stage.name, stage.task_count,
+                 ends[ends.size() / 2], ends[ends.size() * 9 / 10], ends.back(), stage.cpu_seconds,
+                 stage.bytes_written / 1'000'000);
+    for (const auto& [kind, seconds] : cpu_seconds_by_kind) absl::PrintF(" %s %.1f", kind, seconds);
+    absl::PrintF(" |\n");
+  }
+}
+
 // `rows` are by id. `upsert_rounds` has the last round that wrote each, or 0.
 absl::Status PrintResult(const LocalBuild& build, MatrixView rows,
                          std::span<const uint64_t> upsert_rounds, MatrixView queries,
                          ObjectStore& store) {
   const auto row_count = static_cast<double>(rows.row_count());
+  if (absl::GetFlag(FLAGS_stages)) PrintStageTable(build);
   double cpu_seconds = 0;
   for (const LocalStageStats& stage : build.stages) {
     cpu_seconds += stage.cpu_seconds;
@@ -85,6 +113,7 @@ absl::Status PrintResult(const LocalBuild& build, MatrixView rows,
       static_cast<double>(list_count) / static_cast<double>(queries.row_count()),
       found_counts[0] / neighbor_counts[0], found_counts[1] / neighbor_counts[1],
       found_counts[2] / neighbor_counts[2]);
+  absl::PrintF("%d MB in the store at most\n", build.peak_store_bytes / 1'000'000);
   std::fflush(stdout);
   return absl::OkStatus();
 }
@@ -105,6 +134,10 @@ absl::Status DeleteGarbage(const std::string& prefix, const LocalBuild& build, O
 absl::StatusOr<LocalBuild> BuildFirstVersion(const pb::BuildSpec& spec, ObjectStore& store) {
   constexpr char kKey[] = "first-version";
   LocalBuild build;
+  if (const std::string key = absl::GetFlag(FLAGS_manifest); !key.empty()) {
+    ASSIGN_OR_RETURN(const std::string bytes, store.Read(key));
+    RETURN_IF_ERROR(store.Write(kKey, MakeObjectRef(key, 0, bytes).SerializeAsString()));
+  }
   if (const auto bytes = store.Read(kKey);
       bytes.ok() && build.manifest_ref.ParseFromString(*bytes)) {
     ASSIGN_OR_RETURN(build.manifest, ReadManifest(store, build.manifest_ref));
@@ -124,6 +157,19 @@ void MoveToTopic(std::span<const float> center_row, size_t round, std::span<floa
   for (size_t i = 0; i < row.size(); ++i) row[i] = center[i] + spread * row[i];
 }
 
+absl::StatusOr<Matrix> ReadBaseRows(Metric metric) {
+  Matrix rows;
+  for (const std::string& path : absl::GetFlag(FLAGS_base)) {
+    ASSIGN_OR_RETURN(auto file, ReadVectors(MakeLocalFile(path), {metric}));
+    if (rows.row_count() == 0) {
+      rows = std::move(file.vectors);
+    } else {
+      rows.AppendRows(file.vectors);
+    }
+  }
+  return rows;
+}
+
 absl::Status RunBenchmark() {
   const std::filesystem::path directory = absl::GetFlag(FLAGS_directory);
   const size_t row_count = absl::GetFlag(FLAGS_rows);
@@ -131,17 +177,20 @@ absl::Status RunBenchmark() {
   ASSIGN_OR_RETURN(const Metric metric, ParseMetric(absl::GetFlag(FLAGS_metric)));
   ASSIGN_OR_RETURN(const auto store,
                    ObjectStore::Open({.uri = directory, .create_directory = true}));
-  ASSIGN_OR_RETURN(const auto file,
-                   ReadVectors(MakeLocalFile(absl::GetFlag(FLAGS_base)), {metric}));
+  ASSIGN_OR_RETURN(Matrix base_rows, ReadBaseRows(metric));
   ASSIGN_OR_RETURN(const auto queries,
                    ReadVectors(MakeLocalFile(absl::GetFlag(FLAGS_queries)), {metric}, kQueryCount));
-  std::vector<size_t> order(file.vectors.row_count());
+  std::vector<size_t> order(base_rows.row_count());
   if (order.size() < row_count + absl::GetFlag(FLAGS_rounds) * upsert_count) {
     return absl::InvalidArgumentError("--base has fewer rows than --rows and all --upserts");
   }
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::shuffle(order, std::mt19937(0));  // NOLINT(bugprone-random-generator-seed)
-  Matrix rows = GatherRows(file.vectors, std::span(order).first(row_count));
+  if (absl::GetFlag(FLAGS_manifest).empty()) {
+    std::ranges::shuffle(order, std::mt19937(0));  // NOLINT(bugprone-random-generator-seed)
+  }
+  Matrix rows = GatherRows(base_rows, std::span(order).first(row_count));
+  const Matrix new_rows =
+      GatherRows(std::exchange(base_rows, {}), std::span(order).subspan(row_count));
   std::vector<uint64_t> upsert_rounds(order.size());
 
   pb::BuildSpec spec = WriteBuildInput(directory, metric, rows);
@@ -165,10 +214,10 @@ absl::Status RunBenchmark() {
         const uint64_t id =
             ids.emplace_back(absl::GetFlag(FLAGS_insert) ? next_row : next_row % row_count);
         if (id == rows.row_count()) rows.ResizeRows(id + 1);
-        std::ranges::copy(file.vectors.row(order[next_row]), rows.row(id).begin());
+        std::ranges::copy(new_rows.row(next_row - row_count), rows.row(id).begin());
         upsert_rounds[id] = round;
         if (end_row - next_row <= absl::GetFlag(FLAGS_topic_rows)) {
-          MoveToTopic(file.vectors.row(round), round, rows.row(id));
+          MoveToTopic(new_rows.row(round), round, rows.row(id));
         }
       }
       log.AppendRecord(MakeWriteRecord(pb::WRITE_KIND_UPSERT, ids, GatherRows(rows, ids)));
@@ -181,8 +230,8 @@ absl::Status RunBenchmark() {
     RETURN_IF_ERROR(DeleteGarbage(run, build, *store));
     Matrix round_queries = queries.vectors;
     for (size_t i = 0; i < round_queries.row_count() && absl::GetFlag(FLAGS_topic_rows) > 0; ++i) {
-      std::ranges::copy(file.vectors.row(order.rbegin()[i]), round_queries.row(i).begin());
-      MoveToTopic(file.vectors.row(round), round, round_queries.row(i));
+      std::ranges::copy(new_rows.row(new_rows.row_count() - 1 - i), round_queries.row(i).begin());
+      MoveToTopic(new_rows.row(round), round, round_queries.row(i));
     }
     RETURN_IF_ERROR(PrintResult(build, rows, upsert_rounds, round_queries, *store));
   }

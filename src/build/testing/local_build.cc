@@ -13,6 +13,7 @@
 #include "build/task/task_objects.h"
 #include "dataset/testing/dataset_files.h"
 #include "storage/objects/version_files.h"
+#include "util/clock.h"
 #include "util/parallel.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"
@@ -73,7 +74,13 @@ class LocalScheduler {
     for (const pb::Task& task : plan.tasks) stage.pending_tasks.insert(task.id().index());
     build_.stages.push_back({.name = plan.name,
                              .task_count = plan.tasks.size(),
-                             .task_cpu_seconds = std::vector<double>(plan.tasks.size())});
+                             .task_cpu_seconds = std::vector<double>(plan.tasks.size()),
+                             .task_end_seconds = std::vector<double>(plan.tasks.size())});
+    for (const pb::Task& task : plan.tasks) {
+      pb::TaskInput input;
+      CHECK(input.ParseFromString(task.input()));
+      build_.stages.back().task_kinds.push_back(input.kind());
+    }
   }
 
   // Returns false if tasks of earlier stages must run again first.
@@ -106,17 +113,19 @@ class LocalScheduler {
     const std::vector<uint32_t> pending(stage.pending_tasks.begin(), stage.pending_tasks.end());
     std::vector<absl::StatusOr<pb::TaskResult>> results(pending.size());
     std::vector<double> cpu_seconds(pending.size());
+    LocalStageStats& stats = build_.stages[stage_index];
+    const auto start_time = Clock::now();
     RunInParallel(pending.size(), options_.thread_count, [&](size_t index) {
       const std::string prefix = GetAttemptPrefix(
           GetStagePrefix(spec_.object_prefix(), stage_index), pending[index], GenerateRandomId());
       const double start = GetThreadCpuSeconds();
       results[index] = RunTask(plan.tasks[pending[index]], prefix, store_);
       cpu_seconds[index] = GetThreadCpuSeconds() - start;
+      stats.task_end_seconds[pending[index]] = ToSeconds(Clock::now() - start_time);
     });
 
     std::vector<absl::Status> errors;
     StageResults committed_results;
-    LocalStageStats& stats = build_.stages[stage_index];
     for (size_t index = 0; index < pending.size(); ++index) {
       stats.task_cpu_seconds[pending[index]] = cpu_seconds[index];
       stats.cpu_seconds += cpu_seconds[index];

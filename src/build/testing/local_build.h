@@ -13,6 +13,7 @@
 
 #include "build/planner.h"
 #include "flashvec/internal/build.pb.h"
+#include "flashvec/internal/build_task.pb.h"
 #include "index/metric.h"
 #include "storage/objects/object_store.h"
 #include "util/matrix.h"
@@ -33,6 +34,9 @@ struct LocalStageStats {
   uint64_t bytes_written = 0;
   // Of the last attempt of each task.
   std::vector<double> task_cpu_seconds;
+  // From the start of that attempt's stage to the end of the task.
+  std::vector<double> task_end_seconds;
+  std::vector<pb::TaskKind> task_kinds;
 };
 
 struct LocalBuild {
