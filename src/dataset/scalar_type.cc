@@ -5,6 +5,8 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "util/float16.h"
+
 namespace flashvec {
 namespace {
 
@@ -24,15 +26,6 @@ void DecodeValues(const char* bytes, std::span<Output> output, Convert convert) 
 template <typename Stored, typename Output>
 void DecodeValues(const char* bytes, std::span<Output> output) {
   DecodeValues<Stored>(bytes, output, [](Stored value) { return static_cast<Output>(value); });
-}
-
-// Branch-free, so that the loop vectorizes; without F16C, a _Float16 cast is a library call.
-float ConvertHalfToFloat(uint16_t half) {
-  const uint32_t magnitude = uint32_t{half & 0x7fffU} << 13;
-  const uint32_t non_finite_exponent = magnitude >= 0x0f800000 ? 0x7f800000 : 0;
-  // Scaling by 2^(127 - 15) corrects the exponent bias and normalizes subnormal values.
-  const auto scaled = std::bit_cast<uint32_t>(std::bit_cast<float>(magnitude) * 0x1p112F);
-  return std::bit_cast<float>(scaled | non_finite_exponent | uint32_t{half & 0x8000U} << 16);
 }
 
 }  // namespace

@@ -120,12 +120,13 @@ Residuals ComputeResiduals(Metric metric, Matrix transformed, const VectorXf& re
 // The smallest norm whose distances must be precise: that of the list's shortest vector, unless
 // most vectors of the index are longer.
 double FindMinRelevantNorm(const Codec& codec, MatrixView vectors) {
+  const double median_norm = codec.ToProto().median_norm();
+  if (!(median_norm > 0)) return HUGE_VAL;
   double min_norm = HUGE_VAL;
-  for (size_t row = 0; row < vectors.row_count(); ++row) {
+  for (size_t row = 0; row < vectors.row_count() && min_norm > median_norm; ++row) {
     min_norm = std::min(min_norm, MapVector(vectors.row(row)).cast<double>().norm());
   }
-  const double median_norm = codec.ToProto().median_norm();
-  return median_norm > 0 ? std::max(min_norm, median_norm) : HUGE_VAL;
+  return std::max(min_norm, median_norm);
 }
 
 // Inner product only. The radial components have a linear scale, whose step one very long vector

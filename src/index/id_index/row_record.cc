@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
-#include <hwy/base.h>
-
 #include "index/kernels/dense_kernels.h"
 #include "util/byte_io.h"
+#include "util/float16.h"
 
 namespace flashvec {
 namespace {
@@ -19,7 +18,7 @@ constexpr double kMaxSquaredRelativeError = 0x1p-20;
 ComponentType ChooseComponentType(std::span<const float> vector, std::span<const float> mean) {
   double squared_error = 0;
   for (const float value : vector) {
-    const double error = hwy::F32FromF16(hwy::F16FromF32(value)) - value;
+    const double error = ConvertHalfToFloat(ConvertFloatToHalf(value)) - value;
     squared_error += error * error;
   }
   const double squared_scale =
@@ -44,9 +43,7 @@ std::string EncodeRowRecord(uint64_t id, std::span<const float> vector, Componen
     AppendArray(vector, record);
   } else {
     std::vector<uint16_t> components(vector.size());
-    std::ranges::transform(vector, components.begin(), [](float value) {
-      return hwy::BitCastScalar<uint16_t>(hwy::F16FromF32(value));
-    });
+    std::ranges::transform(vector, components.begin(), ConvertFloatToHalf);
     AppendArray(components, record);
   }
   record += tuple;
@@ -63,9 +60,7 @@ absl::StatusOr<DecodedRow> DecodeRowRecord(std::string_view record, size_t dimen
   } else if (ComponentType{component_bytes} == ComponentType::kFloat16) {
     ASSIGN_OR_RETURN(const auto components, reader.ReadArray<uint16_t>(dimension));
     row.vector.resize(dimension);
-    std::ranges::transform(components, row.vector.begin(), [](uint16_t bits) {
-      return hwy::F32FromF16(hwy::BitCastScalar<hwy::float16_t>(bits));
-    });
+    std::ranges::transform(components, row.vector.begin(), ConvertHalfToFloat);
   } else {
     return absl::DataLossError(absl::StrFormat(
         "a row record has components of %d bytes; expected 2 or 4", component_bytes));
