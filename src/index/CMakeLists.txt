@@ -16,7 +16,7 @@ target_compile_definitions(flashvec_index PUBLIC
 
 # At -O2 GCC vectorizes no loop of unknown length, such as the decoding of quantized rows.
 set_source_files_properties(
-  routing/cell_geometry.cc clustering/copy_chooser.cc
+  routing/cell_geometry.cc clustering/copy_chooser.cc clustering/row_cover.cc
   kernels/kmeans.cc
   clustering/parent_fit.cc clustering/query_measurement.cc
   clustering/routing_shift.cc clustering/score_space.cc clustering/training_queries.cc

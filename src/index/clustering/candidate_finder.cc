@@ -18,17 +18,17 @@ double GetLogPrice(float price) { return PortableLog2(std::clamp(price, 1e-30F, 
 
 }  // namespace
 
-CandidateFinder::CandidateFinder(ByteVectors lists, std::span<const float> prices, float ramp_width)
-    : lists_(std::move(lists)) {
+void CandidateFinder::SetPrices(std::span<const float> prices) {
   for (size_t i = 0; i < prices.size(); ++i) {
-    lists_.constants[i] += kPricePenalty * ramp_width * GetLogPrice(prices[i]);
+    lists_.constants[i] = constants_[i] + kPricePenalty * ramp_width_ * GetLogPrice(prices[i]);
   }
+  near_lists_.reset();
 }
 
 void CandidateFinder::FindCandidates(const ByteVectors& probes, std::span<const size_t> counts,
                                      ByteScanner::Visitor visit) {
   const std::vector<uint32_t> probe_indices = MakeIndexRange(probes.size());
-  if (!near_lists_) {
+  if (near_indices_.empty()) {
     std::vector<size_t> near_counts(counts.begin(), counts.end());
     for (size_t& count : near_counts) count *= kNearListsPerCandidate;
     std::vector<bool> is_near(lists_.size());
@@ -36,10 +36,10 @@ void CandidateFinder::FindCandidates(const ByteVectors& probes, std::span<const 
                                  [&](size_t, std::span<const Match> matches) {
                                    for (const Match& match : matches) is_near[match.index] = true;
                                  });
-    std::vector<uint32_t> indices = MakeIndexRange(lists_.size());
-    std::erase_if(indices, [&](uint32_t index) { return !is_near[index]; });
-    near_lists_.emplace(std::exchange(lists_, {}), std::move(indices));
+    near_indices_ = MakeIndexRange(lists_.size());
+    std::erase_if(near_indices_, [&](uint32_t index) { return !is_near[index]; });
   }
+  if (!near_lists_) near_lists_.emplace(lists_, near_indices_);
   near_lists_->FindBest(probes, probe_indices, counts, visit);
 }
 

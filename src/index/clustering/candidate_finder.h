@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "index/clustering/score_space.h"
 
@@ -14,16 +15,25 @@ namespace flashvec {
 // near its probes, so that call should get a few hundred random rows of the partition.
 class CandidateFinder {
  public:
-  // `prices` has a value for each of `lists`. `ramp_width` is the mean width of the queries' read
-  // ramps, which converts a ratio of prices to a difference of scores.
-  CandidateFinder(ByteVectors lists, std::span<const float> prices, float ramp_width);
+  // `ramp_width` is the mean width of the queries' read ramps,
+  // which converts a ratio of prices to a difference of scores.
+  CandidateFinder(const ByteVectors& lists, float ramp_width)
+      : lists_(lists), constants_(lists.constants), ramp_width_(ramp_width) {}
+
+  // `prices` has a value for each list. Must precede FindCandidates.
+  void SetPrices(std::span<const float> prices);
 
   // Calls `visit` with the index of each of `probes` and its `counts[index]` best lists.
   void FindCandidates(const ByteVectors& probes, std::span<const size_t> counts,
                       ByteScanner::Visitor visit);
 
  private:
+  // Their constants include the penalties.
   ByteVectors lists_;
+  const std::vector<float> constants_;
+  const float ramp_width_;
+  // Empty before the first call of FindCandidates.
+  std::vector<uint32_t> near_indices_;
   std::optional<ByteScanner> near_lists_;
 };
 

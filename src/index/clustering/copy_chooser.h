@@ -1,8 +1,5 @@
-// Steps 6 and 7 of list_clustering.h: each row chooses the lists that get copies of it.
-//
-// The gain of a list is the weight of the training queries that need the row, read that list, and
-// read none of the lists chosen so far. A row takes the list whose gain exceeds its price the most,
-// until there is none.
+// Steps 6 and 7 of list_clustering.h: each row chooses the lists that get copies of it, as
+// row_cover.h describes.
 #pragma once
 
 #include <cstdint>

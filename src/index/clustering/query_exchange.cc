@@ -14,8 +14,6 @@ namespace {
 
 // An owner sends the queries themselves if it has at least this many times more.
 constexpr int kMinOwnedPerSentQuery = 8;
-// Beyond this much memory, a partition uses a sample of its queries.
-constexpr size_t kMaxReceivedBytes = 256'000'000;
 
 std::string_view GetCodes(const pb::QuantizedRows& rows, uint32_t row) {
   const size_t dimension = rows.center_size();
@@ -110,7 +108,7 @@ void ReceivedQueries::Add(pb::QuerySubset subset) {
   subset.clear_indices();
   const uint32_t owner = subset.owner();
   subsets_[owner] = std::move(subset);
-  while (byte_count_ > kMaxReceivedBytes) {
+  while (byte_count_ > max_bytes_) {
     stride_ *= 2;
     byte_count_ = 0;
     for (auto& [key, kept] : subsets_) {

@@ -47,6 +47,8 @@ pb::TrainingQueries SelectQueries(const pb::TrainingQueries& queries,
 class ReceivedQueries {
  public:
   ReceivedQueries() = default;
+  // Keeps a sample if a trial with all queries would take more than `max_bytes` of memory.
+  explicit ReceivedQueries(size_t max_bytes) : max_bytes_(max_bytes) {}
   // Keeps one in kDemandQueryStride of the queries with results in `sample`, which must outlive the
   // calls of Add.
   explicit ReceivedQueries(const SampleScanner& sample)
@@ -65,6 +67,7 @@ class ReceivedQueries {
   ByPartition<pb::QuerySubset> subsets_;
   uint32_t stride_ = 1;
   size_t byte_count_ = 0;
+  size_t max_bytes_ = 256'000'000;
 };
 
 }  // namespace flashvec
