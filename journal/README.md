@@ -139,6 +139,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 
 ## Measurement
 
+- [Where the time goes](where-the-time-goes.md)
 - [The generated benchmark data](generator.md)
 - [The load generator](load-generator.md)
 - [The first complete system](baseline.md)
