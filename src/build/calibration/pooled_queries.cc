@@ -44,6 +44,9 @@ constexpr size_t kReferenceListRatio = 16;
 // In standard errors: the shortfall that causes a correction, and the margin of that correction.
 constexpr double kShortfallErrorCount = 3;
 constexpr double kMarginErrorCount = 2;
+// A further margin, as a share of the allowed miss rate. The reference search misses more for a
+// mean than for a sample query, and the classifier has seen the measured means.
+constexpr double kMarginMissShare = 0.05;
 // Of the sample queries. It limits the correction for means that look like single queries.
 constexpr double kMaxListGrowth = 1.05;
 // The recall of one query is too noisy at a smaller k.
@@ -59,6 +62,28 @@ constexpr double kLogFactorStep = 1.0 / 16;
 constexpr int kNewtonStepCount = 25;
 // Keeps the weights finite if the features separate the two classes completely.
 constexpr double kRidgePenalty = 0.01;
+// A smaller sample has too few sources of means to fit the weights of the group features.
+constexpr size_t kMinGroupFitQueryCount = 2000;
+
+// The PoolingFeatures of a query, and then the result of ComputeGroupFeatures or zeros.
+using ClassifierInputs = std::array<float, kPoolingFeatureCount + kProbeFeatureCount>;
+
+ClassifierInputs JoinFeatures(const PoolingFeatures& pooling_features,
+                              std::span<const float> group_features = {}) {
+  ClassifierInputs inputs{};
+  std::ranges::copy(group_features.first(std::min(group_features.size(), kProbeFeatureCount)),
+                    std::ranges::copy(pooling_features, inputs.begin()).out);
+  return inputs;
+}
+
+absl::Status MeasureGroupFeatures(const ProbeModel& model, std::span<const float> query,
+                                  LocalSearcher& searcher,
+                                  google::protobuf::RepeatedField<float>& values) {
+  RETURN_IF_ERROR(searcher.FindCandidates(model.CopyWithFixedCounts(1, 1), query).status());
+  const ProbeFeatures features = ComputeGroupFeatures(searcher.nearest_groups());
+  values.Assign(features.begin(), features.end());
+  return absl::OkStatus();
+}
 
 // Returns the mean of `count` random rows, which is not normalized.
 std::vector<float> PoolRandomRows(MatrixView rows, size_t count, Random& random) {
@@ -159,20 +184,21 @@ std::vector<PoolingFeatures> ComputeHeldOutFeatures(pb::QueryAnchors anchors,
   return features;
 }
 
-// A logistic regression. Returns the base-2 logarithm of the odds of `pooled` against `single`,
-// times kOddsExponent.
-pb::ProbeRegression FitLogOdds(std::span<const PoolingFeatures> single,
-                               std::span<const PoolingFeatures> pooled) {
-  MatrixXd inputs(1 + kPoolingFeatureCount, single.size() + pooled.size());
+// A logistic regression. Sets the log factors of `classifier`, whose sum is the base-2 logarithm of
+// the odds of `pooled` against `single`, times kOddsExponent.
+void FitLogOdds(std::span<const ClassifierInputs> single, std::span<const ClassifierInputs> pooled,
+                pb::PooledQueryModel& classifier) {
+  constexpr int kInputCount = std::tuple_size_v<ClassifierInputs>;
+  MatrixXd inputs(1 + kInputCount, single.size() + pooled.size());
   double* value = inputs.data();
   for (const auto group : {single, pooled}) {
-    for (const PoolingFeatures& features : group) {
+    for (const ClassifierInputs& features : group) {
       *value++ = 1;
       value = std::ranges::copy(features, value).out;
     }
   }
-  const VectorXd means = inputs.bottomRows(kPoolingFeatureCount).rowwise().mean();
-  inputs.bottomRows(kPoolingFeatureCount).colwise() -= means;
+  const VectorXd means = inputs.bottomRows(kInputCount).rowwise().mean();
+  inputs.bottomRows(kInputCount).colwise() -= means;
   VectorXd labels = VectorXd::Zero(inputs.cols());
   labels.tail(pooled.size()).setOnes();
   VectorXd weights = VectorXd::Zero(inputs.rows());
@@ -187,23 +213,41 @@ pb::ProbeRegression FitLogOdds(std::span<const PoolingFeatures> single,
     weights += hessian.llt().solve(inputs * (labels - probabilities) - kRidgePenalty * weights);
   }
   weights *= kOddsExponent * std::numbers::log2e;
-  pb::ProbeRegression regression;
-  regression.set_intercept(
-      static_cast<float>(weights[0] - weights.tail(kPoolingFeatureCount).dot(means)));
-  for (const double weight : weights.tail(kPoolingFeatureCount)) {
-    regression.add_weights(static_cast<float>(weight));
+  const auto make_regression = [](double intercept, const VectorXd& values) {
+    pb::ProbeRegression regression;
+    regression.set_intercept(static_cast<float>(intercept));
+    for (const double value : values) regression.add_weights(static_cast<float>(value));
+    return regression;
+  };
+  *classifier.mutable_log_factor() = make_regression(
+      weights[0] - weights.tail(kInputCount).dot(means), weights.segment(1, kPoolingFeatureCount));
+  *classifier.mutable_group_log_factor() = make_regression(0, weights.tail(kProbeFeatureCount));
+}
+
+// Changes no prediction. Without the group term, every query then gets that of a typical mean of
+// the smallest size, which is the hardest to detect.
+void CenterGroupTerm(Samples samples, pb::PooledQueryModel& classifier) {
+  SampleMoments terms;
+  for (const pb::QuerySample* sample : samples) {
+    if (sample->pool_size() != kPoolSizes.front()) continue;
+    terms.AddValue(
+        EvaluateRegression(classifier.group_log_factor(), sample->pooled_group_features()));
   }
-  return regression;
+  const auto mean = static_cast<float>(terms.count() > 0 ? terms.GetMean() : 0);
+  classifier.mutable_group_log_factor()->set_intercept(-mean);
+  classifier.mutable_log_factor()->set_intercept(classifier.log_factor().intercept() + mean);
 }
 
 // One query at one knot.
 struct Measurement {
   double CountLists(double log_factor_offset) const {
-    return list_count * ClampPoolingFactor(log_odds + log_factor_offset);
+    return std::min(max_list_count, list_count * ClampPoolingFactor(log_odds + log_factor_offset));
   }
 
   InterpolatedCurve curve;
   double list_count = 0;
+  // See ProbeModel::GetPooledListLimit.
+  double max_list_count = 0;
   double log_odds = 0;
 };
 
@@ -214,10 +258,12 @@ struct Stratum {
                                double common_factor = 1) const {
     SampleMoments recalls;
     for (const Measurement& query : queries) {
-      const double count = query.log_odds > max_log_odds
-                               ? UINT32_MAX
-                               : common_factor * query.CountLists(log_factor_offset);
-      recalls.AddValue(query.curve.GetRecall(count) + recall_offsets.GetMean());
+      const auto get_recall = [&](double count) {
+        return query.curve.GetRecall(count) + recall_offsets.GetMean();
+      };
+      recalls.AddValue(query.log_odds > max_log_odds
+                           ? std::min(max_checked_recall, get_recall(UINT32_MAX))
+                           : get_recall(common_factor * query.CountLists(log_factor_offset)));
     }
     return recalls;
   }
@@ -229,6 +275,8 @@ struct Stratum {
 
   // The exact recalls of sample queries less their relative ones; mostly the misses of the codes.
   SampleMoments recall_offsets;
+  // A query that checks itself may stop at this recall, so it compensates little for the others.
+  double max_checked_recall = 1;
   std::vector<Measurement> queries;
 };
 
@@ -240,28 +288,30 @@ bool HasCurve(const google::protobuf::RepeatedPtrField<pb::RecallCurve>& curves,
 // `log_odds` has that of each sample. Appends the sample queries to `single`.
 std::vector<Stratum> CollectStrata(Samples samples, std::span<const double> log_odds,
                                    const pb::ProbeModel& model, std::span<const int> knot_indices,
-                                   const pb::PooledQueryModel& classifier,
+                                   const pb::PooledQueryModel& classifier, double target,
                                    std::vector<Measurement>& single) {
   std::vector<Stratum> strata;
   for (const int index : knot_indices) {
     const pb::ProbeKnot& knot = model.knots(index);
-    const auto make_measurement = [&](const pb::RecallCurve& curve, std::span<const float> vector) {
+    const auto make_measurement = [&](const pb::RecallCurve& curve, std::span<const float> vector,
+                                      std::span<const float> group_features) {
       const QueryPosition position = LocateQuery(model.anchors(), classifier.sample_mean(), vector);
       return Measurement{InterpolatedCurve(curve),
                          static_cast<double>(PredictListCount(knot, curve, position.affinities)),
-                         EvaluateRegression(classifier.log_factor(), position.features)};
+                         std::max<double>(kAffordableListCount, knot.max_list_count()),
+                         PredictLogPoolingFactor(classifier, position.features, group_features)};
     };
     SampleMoments recall_offsets;
     std::map<uint32_t, Stratum> stratum_by_size;
     for (size_t i = 0; i < samples.size(); ++i) {
       const pb::QuerySample& sample = *samples[i];
       if (HasCurve(sample.pooled_curves(), index)) {
-        stratum_by_size[sample.pool_size()].queries.push_back(
-            make_measurement(sample.pooled_curves(index), sample.pooled_vector()));
+        stratum_by_size[sample.pool_size()].queries.push_back(make_measurement(
+            sample.pooled_curves(index), sample.pooled_vector(), sample.pooled_group_features()));
       }
       if (!HasCurve(sample.curves(), index)) continue;
-      Measurement& query =
-          single.emplace_back(make_measurement(sample.curves(index), sample.vector()));
+      Measurement& query = single.emplace_back(
+          make_measurement(sample.curves(index), sample.vector(), sample.group_features()));
       query.log_odds = log_odds[i];
       if (!HasCurve(sample.relative_curves(), index)) continue;
       recall_offsets.AddValue(
@@ -271,6 +321,7 @@ std::vector<Stratum> CollectStrata(Samples samples, std::span<const double> log_
     if (recall_offsets.count() == 0) continue;
     for (auto& [size, stratum] : stratum_by_size) {
       stratum.recall_offsets = recall_offsets;
+      stratum.max_checked_recall = (2 + target) / 3;
       strata.push_back(std::move(stratum));
     }
   }
@@ -283,8 +334,7 @@ double SumListCounts(std::span<const Measurement> queries, double log_factor_off
   return sum;
 }
 
-// Returns a model whose `log_factor` is the result of FitLogOdds, and sets `log_odds` to its value
-// for each sample.
+// Returns a result of FitLogOdds, and sets `log_odds` to its prediction for each sample.
 pb::PooledQueryModel FitClassifier(Samples samples, const pb::QueryAnchors& anchors, Metric metric,
                                    std::vector<double>& log_odds) {
   const Matrix queries = CollectVectors(samples);
@@ -298,18 +348,35 @@ pb::PooledQueryModel FitClassifier(Samples samples, const pb::QueryAnchors& anch
   }
   const auto features = ComputeHeldOutFeatures(anchors, classifier.sample_mean(), queries);
   // A repeated query counts once, since a log may have the same mean for every new user.
-  const std::set distinct_features(features.begin(), features.end());
-  const std::vector single(distinct_features.begin(), distinct_features.end());
-  std::vector<PoolingFeatures> pooled;
+  std::map<PoolingFeatures, const pb::QuerySample*> sample_by_features;
+  for (size_t i = 0; i < samples.size(); ++i) sample_by_features.emplace(features[i], samples[i]);
+  const auto locate_mean = [&](std::span<const float> mean) {
+    return LocateQuery(anchors, classifier.sample_mean(), mean).features;
+  };
+  std::vector<ClassifierInputs> single;
+  std::vector<ClassifierInputs> pooled;
   Random random(/*seed=*/1);
-  for (size_t i = 0; i < single.size(); ++i) {
-    std::vector<float> mean = PoolRandomRows(queries, kPoolSizes[i % kPoolSizes.size()], random);
-    if (metric != kL2) NormalizeQuery(kInnerProduct, mean);
-    pooled.push_back(LocateQuery(anchors, classifier.sample_mean(), mean).features);
+  for (const auto& [values, sample] : sample_by_features) {
+    if (sample_by_features.size() < kMinGroupFitQueryCount) {
+      single.push_back(JoinFeatures(values));
+      std::vector<float> mean =
+          PoolRandomRows(queries, kPoolSizes[pooled.size() % kPoolSizes.size()], random);
+      if (metric != kL2) NormalizeQuery(kInnerProduct, mean);
+      pooled.push_back(JoinFeatures(locate_mean(mean)));
+      continue;
+    }
+    single.push_back(JoinFeatures(values, sample->group_features()));
+    // A mean of 0 has no direction, and stands in as its sample query.
+    pooled.push_back(
+        sample->pooled_vector().empty()
+            ? single.back()
+            : JoinFeatures(locate_mean(sample->pooled_vector()), sample->pooled_group_features()));
   }
-  *classifier.mutable_log_factor() = FitLogOdds(single, pooled);
-  for (const PoolingFeatures& values : features) {
-    log_odds.push_back(EvaluateRegression(classifier.log_factor(), values));
+  FitLogOdds(single, pooled, classifier);
+  CenterGroupTerm(samples, classifier);
+  for (size_t i = 0; i < samples.size(); ++i) {
+    log_odds.push_back(
+        PredictLogPoolingFactor(classifier, features[i], samples[i]->group_features()));
   }
   return classifier;
 }
@@ -322,14 +389,15 @@ struct Correction {
 
 Correction ChooseCorrection(std::span<const Stratum> strata, std::span<const Measurement> single,
                             std::span<const double> log_odds, double target) {
-  const auto has_shortfall = [&](double offset, double max_log_odds, double error_count) {
+  const auto has_shortfall = [&](double offset, double max_log_odds, double error_count,
+                                 double level) {
     return std::ranges::any_of(strata, [&](const Stratum& stratum) {
       const SampleMoments recalls = stratum.ComputeRecalls(offset, max_log_odds);
       return IsRecallBelow(recalls.GetMean() + error_count * stratum.GetStandardError(recalls),
-                           target);
+                           level);
     });
   };
-  if (!has_shortfall(-kInfinity, kInfinity, kShortfallErrorCount)) return {};
+  if (!has_shortfall(-kInfinity, kInfinity, kShortfallErrorCount, target)) return {};
 
   const std::set distinct_log_odds(log_odds.begin(), log_odds.end());
   const double max_log_odds =
@@ -337,7 +405,8 @@ Correction ChooseCorrection(std::span<const Stratum> strata, std::span<const Mea
   const double max_list_count = kMaxListGrowth * SumListCounts(single, -kInfinity);
   double offset = -max_log_odds;
   while (offset < -*distinct_log_odds.begin() &&
-         has_shortfall(offset, max_log_odds, -kMarginErrorCount) &&
+         has_shortfall(offset, max_log_odds, -kMarginErrorCount,
+                       target + kMarginMissShare * (1 - target)) &&
          SumListCounts(single, offset + kLogFactorStep) <= max_list_count) {
     offset += kLogFactorStep;
   }
@@ -349,7 +418,7 @@ Correction ChooseCorrection(std::span<const Stratum> strata, std::span<const Mea
 double ChooseCommonFactor(std::span<const Stratum> strata, const Correction& correction,
                           double target) {
   if (strata.empty()) return 1;
-  Stratum means{.recall_offsets = strata[0].recall_offsets};
+  Stratum means{strata[0].recall_offsets, strata[0].max_checked_recall};
   for (const Stratum& stratum : strata) {
     means.queries.insert(means.queries.end(), stratum.queries.begin(), stratum.queries.end());
   }
@@ -380,14 +449,14 @@ absl::Status MeasurePooledQuery(const pb::CalibrationState& state, const ProbeMo
   const size_t dimension = query.vector.size();
   const MatrixView sources(state.pooling_sources().data(),
                            state.pooling_sources().size() / dimension, dimension);
+  if (sources.row_count() == 0) return absl::OkStatus();
+  RETURN_IF_ERROR(
+      MeasureGroupFeatures(model, query.vector, searcher, *sample.mutable_group_features()));
   const size_t position = query_index % kCalibrationBlockSize;
-  if (sources.row_count() == 0 ||
-      position * state.query_count() / kCalibrationBlockSize >=
-          std::min<size_t>(kMaxMeasuredCount, state.query_count() / 2)) {
-    return absl::OkStatus();
-  }
+  const bool has_curves = position * state.query_count() / kCalibrationBlockSize <
+                          std::min<size_t>(kMaxMeasuredCount, state.query_count() / 2);
   const size_t size_index = (position + query_index / kCalibrationBlockSize) % kPoolSizes.size();
-  if (size_index == 0) {
+  if (has_curves && size_index == 0) {
     RETURN_IF_ERROR(
         MeasureRelativeCurves(state, model, query, searcher, *sample.mutable_relative_curves()));
   }
@@ -397,6 +466,9 @@ absl::Status MeasurePooledQuery(const pb::CalibrationState& state, const ProbeMo
   NormalizeQuery(state.metric(), mean);
   sample.set_pool_size(kPoolSizes[size_index]);
   sample.mutable_pooled_vector()->Assign(mean.begin(), mean.end());
+  RETURN_IF_ERROR(
+      MeasureGroupFeatures(model, mean, searcher, *sample.mutable_pooled_group_features()));
+  if (!has_curves) return absl::OkStatus();
   return MeasureRelativeCurves(state, model, {.vector = mean}, searcher,
                                *sample.mutable_pooled_curves());
 }
@@ -405,14 +477,15 @@ void FitPooledQueryModel(Samples samples, Metric metric, double target, pb::Prob
   std::vector<double> log_odds;
   pb::PooledQueryModel pooled = FitClassifier(samples, model.anchors(), metric, log_odds);
   std::vector<Measurement> single;
-  const std::vector<Stratum> strata =
-      CollectStrata(samples, log_odds, model, ListKnots(model, kMinSmoothK), pooled, single);
+  const std::vector<Stratum> strata = CollectStrata(
+      samples, log_odds, model, ListKnots(model, kMinSmoothK), pooled, target, single);
   const Correction correction = ChooseCorrection(strata, single, log_odds, target);
 
   const std::vector<int> indices = ListKnots(model, kMinMeasuredK);
   for (const int index : indices) {
     const double factor = ChooseCommonFactor(
-        CollectStrata(samples, log_odds, model, {&index, 1}, pooled, single), correction, target);
+        CollectStrata(samples, log_odds, model, {&index, 1}, pooled, target, single), correction,
+        target);
     // The smallest measured knot stands for those below it.
     for (int i = index == indices.back() ? 0 : index; factor > 1 && i <= index; ++i) {
       ScaleCounts(factor, *model.mutable_knots(i));

@@ -18,7 +18,11 @@ constexpr size_t kMinStratumSize = 15;
 // includes this many queries with the overall mean.
 constexpr double kClusterPriorQueryCount = 50;
 constexpr size_t kMinRareStratumSize = 4;
+// A rare stratum reaches the target by one standard error. By this many, it lacks at most this
+// share of the allowed miss rate. Its margin sets the largest list count; see
+// journal/outlier-margins.md.
 constexpr double kRareStratumErrorCount = 2;
+constexpr double kRareStratumMissShare = 0.05;
 // Of the recall that more lists could add to the target.
 constexpr double kMaxRareMarginShare = 0.5;
 // The audit tests a kind of query from 2% of the requests, and a round's share is an estimate.
@@ -119,9 +123,10 @@ void RequirementChecker::FindRareStrata(std::span<const size_t> order, double re
     // The codes or the groups may limit the recall, and the lists near that limit gain little.
     const double saturated_recall =
         stratum.EstimateMean(max_recalls_, 0) - kSaturationMissShare * (1 - target);
-    const double margin =
-        std::min(kRareStratumErrorCount * std::sqrt(recall_variance / stratum.GetQueryCount()),
-                 kMaxRareMarginShare * (saturated_recall - target));
+    const double error = std::sqrt(recall_variance / stratum.GetQueryCount());
+    const double margin = std::min(
+        std::max(error, kRareStratumErrorCount * error - kRareStratumMissShare * (1 - target)),
+        kMaxRareMarginShare * (saturated_recall - target));
     if (margin > 0) rare_strata_.push_back({std::move(stratum), target + margin});
   }
 }

@@ -63,6 +63,16 @@ TEST(RecallRequirementsTest, EasierQueriesDoNotCompensateForARareHardRegion) {
   }
 }
 
+TEST(RecallRequirementsTest, TheHardestQueriesOfALargeSampleNeedAMarginOfOneStandardError) {
+  // That of the hardest 100 is 0.0035.
+  const double variance = EstimateRecallVariance(0.9, /*k=*/1000);
+  std::vector<double> recalls(10'000, 0.92);
+  std::fill_n(recalls.rbegin(), 100, 0.903);
+  EXPECT_FALSE(MeetsRequirements(recalls, /*max_recall=*/1, false, variance));
+  std::fill_n(recalls.rbegin(), 100, 0.904);
+  EXPECT_TRUE(MeetsRequirements(recalls, /*max_recall=*/1, false, variance));
+}
+
 TEST(RecallRequirementsTest, AllowsForNoiseOnlyIfNeitherListsNorBitsCanBeAdded) {
   EXPECT_TRUE(MeetsRequirements(CreateRecallsWithMisses(2), /*max_recall=*/0, false));
   EXPECT_FALSE(MeetsRequirements(CreateRecallsWithMisses(3), /*max_recall=*/0, false));

@@ -14,9 +14,11 @@ namespace {
 
 // An outlier reads up to this multiple of its predicted lists in the first batch.
 constexpr size_t kOutlierListFactor = 4;
-// One that checks its lists gets no such margin beyond this count, which would cost it its
-// deadline.
-constexpr size_t kAffordableListCount = 1024;
+// Beyond kAffordableListCount, the multiple starts at this one; see journal/outlier-margins.md.
+constexpr double kMinOutlierListFactor = 1.5;
+// Nearly all queries like the sample have a smaller ProbeModel::GetOutlierExcess. Up to it, a limit
+// of the model beyond kAffordableListCount suffices without a check.
+constexpr double kMaxUncheckedExcess = 0.5;
 
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
@@ -26,6 +28,13 @@ constexpr double kMinSkipDifficulty = 0.5;
 constexpr size_t kPrecisePartitionFactor = 4;
 // The centroids of a partition have about the size of three lists.
 constexpr size_t kMaxPreciseListsPerPartition = 8;
+
+// `excess` is the result of ProbeModel::GetOutlierExcess.
+size_t AddOutlierMargin(size_t count, double excess) {
+  const double min_factor = std::lerp(kMinOutlierListFactor, kOutlierListFactor, excess);
+  return std::min(std::max(kAffordableListCount, static_cast<size_t>(min_factor * count)),
+                  kOutlierListFactor * count);
+}
 
 }  // namespace
 
@@ -44,12 +53,14 @@ void ListPlanner::Start(const RoutingData& routing, const QuerySpec& query,
   anchor_distance_ = ComputeAffinities(model.proto().anchors(), routing.router->metric(),
                                        query.vector, affinities_);
   log_pooling_factor_ = 0;
-  if (model.proto().has_pooled_queries()) {
+  if (model.proto().has_pooled_queries() && !nearest_groups_.empty()) {
     const pb::PooledQueryModel& pooled = model.proto().pooled_queries();
-    log_pooling_factor_ = EvaluateRegression(
-        pooled.log_factor(), ComputePoolingFeatures(model.proto().anchors(), pooled.sample_mean(),
-                                                    routing.router->metric(), query.vector,
-                                                    affinities_, anchor_distance_));
+    log_pooling_factor_ = PredictLogPoolingFactor(
+        pooled,
+        ComputePoolingFeatures(model.proto().anchors(), pooled.sample_mean(),
+                               routing.router->metric(), query.vector, affinities_,
+                               anchor_distance_),
+        ComputeGroupFeatures(nearest_groups_));
   }
   if (query.filter != nullptr && query.filter->IsFragmented()) {
     demand_.probe_k = std::max(demand_.probe_k, GetMinSampleSize(*routing.promise));
@@ -178,17 +189,17 @@ bool ListPlanner::RaiseOutlierDemand() {
   if (candidates.empty()) return false;
   if (sample_coverage_ != SampleCoverage::kDense) {
     const size_t count = PredictListCount();
-    if (IsUnsampled() || ReachesCandidateLimit()) {
+    const double excess = routing_->probe_model->GetOutlierExcess(anchor_distance_, candidates);
+    if (IsUnsampled() ||
+        ReachesCandidateLimit(excess > kMaxUncheckedExcess ? SIZE_MAX : kAffordableListCount)) {
       // Nothing but this power of 2 depends on k, so a larger k never stops at fewer lists.
       doubles_lists_ = true;
-      const size_t max_count =
-          std::clamp(kAffordableListCount, count * 3 / 2, kOutlierListFactor * count);
       demand_ = {.probe_k = 1,
-                 .min_list_count = std::max(std::bit_floor(max_count),
+                 .min_list_count = std::max(std::bit_floor(AddOutlierMargin(count, /*excess=*/0)),
                                             std::bit_ceil(GetMinSampleSize(*routing_->promise)))};
       return true;
     }
-    sparse_list_count_ = std::min(kOutlierListFactor * count, candidates.size());
+    sparse_list_count_ = std::min(AddOutlierMargin(count, excess), candidates.size());
   }
   const double factor =
       routing_->probe_model->GetOutlierFactor(demand_.probe_k, candidates[0].score);
@@ -201,12 +212,13 @@ bool ListPlanner::RaiseOutlierDemand() {
 }
 
 // Tests every knot up to the probe k, so that a larger k never reads fewer lists.
-bool ListPlanner::ReachesCandidateLimit() const {
+bool ListPlanner::ReachesCandidateLimit(size_t max_limit) const {
   const ProbeModel& model = *routing_->probe_model;
   const size_t max_k = std::max<size_t>(demand_.probe_k, model.proto().knots(0).k());
   return std::ranges::any_of(model.proto().knots(), [&](const pb::ProbeKnot& knot) {
-    return knot.k() <= max_k && model.CountLists(knot.k(), ranking_.candidates(), affinities_) >=
-                                    model.GetCandidateLimit(knot.k());
+    const size_t limit = model.GetCandidateLimit(knot.k());
+    return knot.k() <= max_k && limit < max_limit &&
+           model.CountLists(knot.k(), ranking_.candidates(), affinities_) >= limit;
   });
 }
 
@@ -219,7 +231,8 @@ size_t ListPlanner::PredictListCount() const {
 
 size_t ListPlanner::PredictCorrectedListCount() const {
   const size_t count = PredictListCount();
-  return std::llround(ClampPoolingFactor(log_pooling_factor_) * count);
+  return std::min<size_t>(std::llround(ClampPoolingFactor(log_pooling_factor_) * count),
+                          routing_->probe_model->GetPooledListLimit(demand_.probe_k));
 }
 
 void ListPlanner::ChooseFilteredLists(bool is_ranking_sufficient) {

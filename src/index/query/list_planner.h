@@ -74,8 +74,8 @@ class ListPlanner {
   SampleCoverage FindSampleCoverage() const;
   // Returns whether the groups must be scored again.
   bool RaiseOutlierDemand();
-  // Whether the limit of the model may have cut its predicted list count.
-  bool ReachesCandidateLimit() const;
+  // Whether a limit of the model below `max_limit` may have cut its predicted list count.
+  bool ReachesCandidateLimit(size_t max_limit) const;
   size_t PredictListCount() const;
   // The same with the correction for a pooled query.
   size_t PredictCorrectedListCount() const;

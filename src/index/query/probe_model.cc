@@ -182,6 +182,14 @@ double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const
   return sum;
 }
 
+double PredictLogPoolingFactor(const pb::PooledQueryModel& model,
+                               std::span<const float> pooling_features,
+                               std::span<const float> group_features) {
+  const double log_factor = EvaluateRegression(model.log_factor(), pooling_features);
+  if (!model.has_group_log_factor()) return log_factor;
+  return log_factor + EvaluateRegression(model.group_log_factor(), group_features);
+}
+
 ProbeFeatures ComputeBestListFeatures(std::span<const ScoredList> candidates) {
   return ComputeProbeFeatures(candidates.first(std::min(candidates.size(), kBestListCount)));
 }
@@ -249,6 +257,7 @@ absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
   if (const pb::PooledQueryModel& pooled = proto.pooled_queries();
       proto.has_pooled_queries() &&
       !(anchors.count() > 0 && IsValidRegression(pooled.log_factor(), 0, kPoolingFeatureCount) &&
+        (!pooled.has_group_log_factor() || IsValidRegression(pooled.group_log_factor(), 0)) &&
         std::ranges::all_of(pooled.sample_mean(), is_in_range))) {
     return absl::InvalidArgumentError("the probe model has malformed pooled_queries");
   }
@@ -338,6 +347,26 @@ SampleCoverage ProbeModel::GetSampleCoverage(float anchor_distance,
   };
   if (!exceeds_limits(bounds.inner_limits())) return SampleCoverage::kDense;
   return exceeds_limits(bounds.outer_limits()) ? SampleCoverage::kNone : SampleCoverage::kSparse;
+}
+
+double ProbeModel::GetOutlierExcess(float anchor_distance,
+                                    std::span<const ScoredList> candidates) const {
+  const pb::SampleBounds& bounds = proto_.sample_bounds();
+  const auto get_excess = [&](double value, double (pb::SampleLimits::*get_limit)() const) {
+    const double inner_limit = (bounds.inner_limits().*get_limit)();
+    const double range = (bounds.outer_limits().*get_limit)() - inner_limit;
+    // The argument order maps NaN to 0.
+    return std::min(1.0, std::max(0.0, (value - inner_limit) / range));
+  };
+  return std::max({get_excess(anchor_distance, &pb::SampleLimits::max_anchor_distance),
+                   get_excess(candidates[0].score, &pb::SampleLimits::max_best_list_score),
+                   get_excess(ComputeFeatureDistance(bounds, ComputeBestListFeatures(candidates)),
+                              &pb::SampleLimits::max_feature_distance)});
+}
+
+size_t ProbeModel::GetPooledListLimit(size_t k) const {
+  if (!proto_.pooled_queries().has_group_log_factor()) return SIZE_MAX;
+  return std::max(kAffordableListCount, GetCandidateLimit(k));
 }
 
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {

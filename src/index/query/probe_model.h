@@ -20,6 +20,10 @@ namespace flashvec {
 // may be far too low.
 enum class SampleCoverage { kDense, kSparse, kNone };
 
+// A query gets the full margin of an outlier or a pooled query only up to this many lists. Beyond
+// it, that margin would cost the query its deadline.
+inline constexpr size_t kAffordableListCount = 1024;
+
 // `k` is a result of GetProbeK in every other method. Below the calibrated range, counts are those
 // of its smallest k. Above it, they grow in proportion to `k`, which is conservative.
 //
@@ -51,6 +55,13 @@ class ProbeModel {
   // `anchor_distance` is the result of ComputeAffinities. `candidates` are those of CountLists.
   SampleCoverage GetSampleCoverage(float anchor_distance,
                                    std::span<const ScoredList> candidates) const;
+
+  // For the arguments of a query with SampleCoverage::kSparse, how far it is from the inner limits
+  // of the sample toward the outer ones, from 0 to 1. `candidates` must not be empty.
+  double GetOutlierExcess(float anchor_distance, std::span<const ScoredList> candidates) const;
+
+  // The most lists that the correction for a pooled query may lead to.
+  size_t GetPooledListLimit(size_t k) const;
 
   // The k whose groups and lists keep the promise for `k` results after `excluded_count` ids.
   size_t GetProbeK(size_t k, size_t excluded_count) const;
@@ -99,6 +110,9 @@ inline bool UsesFormat2Rules(const pb::ProbeModel& model) { return !model.has_an
 // for each weight of `regression`, and logarithms are to base 2.
 double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features,
                           std::span<const float> affinities = {});
+double PredictLogPoolingFactor(const pb::PooledQueryModel& model,
+                               std::span<const float> pooling_features,
+                               std::span<const float> group_features);
 ProbeFeatures ComputeBestListFeatures(std::span<const ScoredList> candidates);
 double ComputeFeatureDistance(const pb::SampleBounds& bounds,
                               std::span<const float> best_list_features);
