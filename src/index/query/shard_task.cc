@@ -15,6 +15,9 @@ namespace {
 // than its share of them. See journal/query-protocol.md.
 constexpr size_t kLimitPerShare = 4;
 constexpr size_t kLimitSlack = 96;
+// The ranks of a deferred shard's lists are unknown, and they may be the best ones. Each has this
+// multiple of the mean weight; see journal/outlier-margins.md.
+constexpr size_t kDeferredListWeight = 2;
 
 }  // namespace
 
@@ -45,7 +48,7 @@ void ShardTask::SelectLists() {
 void ShardTask::SetSelectedLists(std::vector<ListId> selected_lists) {
   lists = std::move(selected_lists);
   if (std::isfinite(threshold->max_score)) {
-    limit = ComputeShardLimit(limit, lists.size(), threshold->max_list_count);
+    limit = ComputeShardLimit(limit, kDeferredListWeight * lists.size(), threshold->max_list_count);
   }
   threshold.reset();
 }
