@@ -110,7 +110,7 @@ On `tower` 1M, two standard errors left 7.5% and 14.5% in the first two rows, an
 
 ## The rules in detail
 
-These are the rules of release 0.5.0.
+These are the rules of release 0.5.0. [outlier-margins.md](outlier-margins.md) has since lowered the margins beyond 1,024 lists.
 
 Calibration does not cover a query outside the sample, some filters, or
 an answer that removed rows have pushed 25% deeper than any that it measured. Evenly scattered removals do not count toward that depth.
