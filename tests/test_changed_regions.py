@@ -99,3 +99,29 @@ def test_a_group_of_removed_rows_counts_as_a_whole_and_outlasts_new_training(clu
         rebuild_index(cluster, index, *options)
         for k in (10, 100):
             assert measure_recall(index, region[10:], k) >= TARGET, (options, k)
+
+
+@pytest.mark.parametrize("metric", ["ip", "l2"])
+def test_queries_behind_small_groups_of_removed_rows_reach_the_target(cluster, metric):
+    random = np.random.default_rng(3)
+    base, log, centers, queries = (generate_vectors(random, n) for n in (20_000, 3000, 12, 300))
+    index = ScoredIndex(cluster, f"small-{metric}", metric, base, {}, log, k_range="10:30")
+    trained_list_count = measure_list_count(index, queries, 10)
+    # No query of the log is near these groups.
+    index.delete_rows(index.find_neighbors(centers[:6], 15))
+    index.delete_rows(index.find_neighbors(centers[6:], 40))
+    assert not rebuild_index(cluster, index)
+    assert measure_list_count(index, queries, 10) <= MAX_READ_GROWTH * trained_list_count
+    for group_centers in np.split(centers, 2):
+        near_queries = np.repeat(group_centers, 50, axis=0) + 0.2 * generate_vectors(random, 300)
+        assert measure_recall(index, near_queries, 10) >= TARGET
+
+
+def test_small_groups_of_removed_rows_outlast_new_training(cluster):
+    random = np.random.default_rng(3)
+    base, log, centers = (generate_vectors(random, count) for count in (20_000, 3000, 12))
+    index = ScoredIndex(cluster, "small-retrained", "ip", base, {}, log, k_range="10:30")
+    index.delete_rows(index.find_neighbors(centers, 30))
+    assert rebuild_index(cluster, index, "--retrain")
+    queries = np.repeat(centers, 50, axis=0) + 0.2 * generate_vectors(random, 600)
+    assert measure_recall(index, queries, 10) >= TARGET

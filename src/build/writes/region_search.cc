@@ -1,6 +1,7 @@
 #include "build/writes/region_search.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -28,6 +29,8 @@ constexpr size_t kRowsPerRegion = 16;
 // Limits the rows of each kind of region, which every query scans, to 128 KiB up to 512 dimensions.
 constexpr size_t kMaxRegionValueCount = 32'768;
 constexpr size_t kMinRegionLimit = 4;
+// Beyond this share of the live rows, even scattered removed rows precede many answers.
+constexpr double kMaxCompleteRemovedShare = 0.05;
 
 // Each row stands for as many rows of the index as its weight.
 struct RegionRows {
@@ -80,12 +83,31 @@ void AddSampledRows(const pb::ChangedRegion& region, RegionRows& result) {
   }
 }
 
+size_t GetMaxRegionCount(size_t dimension) {
+  return std::clamp(kMaxRegionValueCount / kRowsPerRegion / dimension, kMinRegionLimit,
+                    kMaxChangedRegionCount / 2);
+}
+
+// AddConcentratedRows misses a small group, and under inner product any that no sampled query is
+// near. Adds all of `removed` instead if the regions can hold them, and returns whether it did.
+bool AddAllRemovedRows(const JoinedSample& removed, const JoinedSample& live, RegionRows& result) {
+  const double row_count = std::accumulate(result.weights.begin(), result.weights.end(),
+                                           static_cast<double>(removed.row_count));
+  const size_t capacity = GetMaxRegionCount(removed.rows.dimension()) * kRowsPerRegion;
+  if (removed.rows.row_count() != removed.row_count || row_count > static_cast<double>(capacity) ||
+      row_count > kMaxCompleteRemovedShare * static_cast<double>(live.row_count)) {
+    return false;
+  }
+  result.rows.AppendRows(removed.rows);
+  result.weights.resize(result.rows.row_count(), 1);
+  return true;
+}
+
 void AddRegions(const RegionRows& changed, bool is_removed, pb::ProbeModel& model) {
   if (changed.weights.empty()) return;
   const size_t dimension = changed.rows.dimension();
-  const size_t max_count = std::clamp(kMaxRegionValueCount / kRowsPerRegion / dimension,
-                                      kMinRegionLimit, kMaxChangedRegionCount / 2);
-  const size_t count = std::clamp<size_t>(changed.weights.size() / kRowsPerRegion, 1, max_count);
+  const size_t count =
+      std::clamp<size_t>(changed.weights.size() / kRowsPerRegion, 1, GetMaxRegionCount(dimension));
   for (const std::vector<uint32_t>& members :
        ListClusterMembers(RunKMeans(changed.rows, count, /*seed=*/1).assignments, count)) {
     pb::ChangedRegion& region = *model.add_changed_regions();
@@ -171,7 +193,9 @@ absl::Status SetChangedRegions(const TaskContext& context, pb::ProbeModel& model
       logs.empty() ? live.rows.view().SliceRows(live.rows.row_count() - row_count, row_count)
                    : ViewFloatMatrix(logs[0]);
   AddConcentratedRows(context.spec().metric(), queries, written, live, written_rows);
-  AddConcentratedRows(context.spec().metric(), queries, removed, live, removed_rows);
+  if (!AddAllRemovedRows(removed, live, removed_rows)) {
+    AddConcentratedRows(context.spec().metric(), queries, removed, live, removed_rows);
+  }
   model.clear_changed_regions();
   AddRegions(written_rows, /*is_removed=*/false, model);
   AddRegions(removed_rows, /*is_removed=*/true, model);

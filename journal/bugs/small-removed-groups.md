@@ -1,0 +1,33 @@
+# Queries behind a small group of deleted rows missed the target after a compaction (partly fixed)
+
+**Found by** an independent test, and reproduced by a developer.
+
+**Symptom.** With the nearest 10 to 45 rows of a few points deleted, the queries near those points had a recall of 0.82 to 0.89 at k = 10.
+
+**Cause.** A group of under 20 rows formed no region. Under `ip`, nor did a larger one without a query of the log near it. Where a region existed, k-means had
+mixed the group with distant rows, so that the normal distribution underestimated the near ones, and a query needed 10 + k / 4 of them.
+
+**Fix.** While the removed rows fit into the regions, up to 512, and are at most 5% of the rows, the version stores all of them. A query counts the rows of a
+region whose sample is at least a quarter of it, and checks its answer from 4 + k / 4 counted rows.
+
+Recall at k = 10 after a compaction, by the rows deleted near each of three points. The index has 20,000 rows of 48 dimensions; seed 1.
+
+| Option | `ip`: 10 | 15 | 30 | 45 | `l2`: 10 | 15 | 30 | Lists of other queries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.892 | 0.854 | 0.841 | 0.816 | 0.904 | 0.906 | 0.916 | 19 |
+| Find groups from 5 rows, against the whole live sample | 0.892 | 0.854 | 0.841 | 0.816 | 0.904 | 0.906 | 0.916 | 19 |
+| The same with a threshold of 4 | 0.892 | 0.854 | 0.851 | 0.832 | 0.933 | 0.923 | 0.952 | 19 |
+| Count the rows | 0.892 | 0.854 | 0.843 | 0.817 | 0.904 | 0.906 | 0.942 | 19 |
+| Count them, with a threshold of 4 | 0.899 | 0.854 | 0.901 | 0.931 | 0.929 | 0.941 | 0.952 | 19 |
+| **And store all of them** | 0.958 | 0.955 | 0.952 | 0.963 | 0.973 | 0.963 | 0.952 | 19 to 20 |
+
+With seed 2, the lowest group rose from 0.827 to 0.946, and other queries read the same lists. I had expected the size of the group to be the cause, but a more
+sensitive search found nothing: no query of the log was near the groups.
+
+**Cost.** The affected queries read 80 to 190 lists. Other queries of such a version compute up to 512 distances, which took 2.8 µs at 64 dimensions. They now skip
+that if k / 4 exceeds the removed rows.
+
+**Open.** With more removed rows, a small group is found only as before. If over 2% of the gate's queries are behind the groups, as after training on that
+traffic, they do not check their answers and have the gate's guarantee: single groups had 0.89 to 0.93.
+
+**Tests.** `test_queries_behind_small_groups_of_removed_rows_reach_the_target`, `test_small_groups_of_removed_rows_outlast_new_training`.
