@@ -8,6 +8,7 @@ import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
+from harness.data_families import ScoredIndex
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 from test_drift import (
     FREQUENT_AUDITS,
@@ -17,6 +18,8 @@ from test_drift import (
     generate_mix,
     generate_region,
 )
+from test_filter_calibration import measure_range_recalls
+from test_query_samples import measure_recalls_below_the_range
 
 
 @pytest.mark.xfail(reason="no version has a sample of that model's space", strict=True)
@@ -72,3 +75,35 @@ def test_correction_keeps_answering_a_k_whose_requests_reach_the_target(start_cl
 
     wait_until(has_version_changed, timeout=80)
     assert len(client.search("items", usual[0], k=5, timeout=60).ids) == 5
+
+
+@pytest.mark.xfail(
+    reason="without a precise tier, the gate accepts an insignificant shortfall",
+    raises=AssertionError,
+    strict=True,
+)
+def test_k_below_the_range_reaches_the_target_without_a_precise_tier(start_cluster):
+    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
+    spreads = (0.03, 0.06, 0.1, 0.15)
+    assert min(measure_recalls_below_the_range(cluster, spreads, max_excluded_ids=0)) >= TARGET
+
+
+@pytest.mark.xfail(
+    reason="the codes of a filtered query are sized for the mean",
+    raises=AssertionError,
+    strict=True,
+)
+def test_frequent_query_reaches_the_target_under_every_filter(start_cluster):
+    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
+    random = np.random.default_rng(1)
+    base, log, queries = np.split(np.float32(random.normal(size=(31_520, 32))), [30_000, 31_500])
+    log = np.concatenate([log, np.repeat(queries, 80, axis=0)])
+    prices = random.integers(100, size=len(base))
+    ScoredIndex(cluster, "items", "ip", base, {"price": prices}, log, k_range="10:1000")
+    client = cluster.connect()
+    recalls = [
+        measure_range_recalls(client, base, queries, 10, "price", prices, low, low + width)
+        for low in range(50)
+        for width in (10, 30, 50)
+    ]
+    assert np.min(recalls) >= TARGET - 0.011

@@ -1,10 +1,13 @@
 """Calibration measures the queries that will arrive, whatever the log and the live sample hold."""
 
+import contextlib
+
 import numpy as np
 import pytest
 
 import flashvec
 from harness import generate_dataset, read_matrix, search_exactly, write_matrix
+from harness.data_families import ScoredIndex, estimate_recall
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 
 K = 100
@@ -49,6 +52,15 @@ def test_users_outside_a_log_of_recurring_users_reach_the_target(cluster, tmp_pa
     next_log = perturb_rows(random, logged_users, 0.05)
     cluster.run("recalibrate", "items", queries=write_matrix(tmp_path / "next.fbin", next_log))
     assert_promise_holds(measure_recalls(client, base, other_users, K)[0], K)
+
+
+def test_users_outside_a_log_of_very_few_users_reach_the_target(cluster, tmp_path):
+    users = np.repeat(generate_unit_vectors(1, 20), 200, axis=0)
+    base = build_unit_vectors(
+        cluster, tmp_path, perturb_rows(np.random.default_rng(3), users, 0.02)
+    )
+    recalls = measure_recalls(cluster.connect(), base, generate_unit_vectors(2, 1500), K)[0]
+    assert_promise_holds(recalls, K)
 
 
 def test_frequent_query_reaches_the_target_on_two_pages(cluster, tmp_path):
@@ -185,6 +197,27 @@ def test_k_below_the_range_is_refused_only_where_it_misses_the_target(cluster, t
     with pytest.raises(flashvec.InvalidArgumentError, match="--k-range that includes k"):
         client.search("items", queries[0], 1, timeout=60)
     assert_promise_holds(measure_recalls(client, base, queries, 500)[0], 500)
+
+
+def measure_recalls_below_the_range(cluster, spreads, **options):
+    """Returns the mean recall of each k that is answered, for items with 10 variants each."""
+    recalls = []
+    for number, spread in enumerate(spreads):
+        random = np.random.default_rng(1)
+        items, log, queries = np.split(np.float32(random.normal(size=(6000, 32))), [2000, 3000])
+        base = perturb_rows(random, np.repeat(items, 10, axis=0), spread)
+        options["k_range"] = "1000:1000"
+        index = ScoredIndex(cluster, f"variants{number}", "cosine", base, {}, log, **options)
+        for k in (1, 3, 10):
+            with contextlib.suppress(flashvec.InvalidArgumentError):
+                recalls.append(estimate_recall(*index.count_hits(queries, k))[0])
+    return recalls
+
+
+def test_k_below_the_range_reaches_the_target_although_the_gate_has_few_queries(cluster):
+    recalls = measure_recalls_below_the_range(cluster, (0.03, 0.1))
+    assert len(recalls) >= 4
+    assert min(recalls) >= TARGET
 
 
 def test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target(cluster, tmp_path):

@@ -30,12 +30,25 @@ If only a tenth of the traffic requested that k and got 0.80, the gate's mean ov
 queries below the range, and its gate also tests the held-out queries nearest to them. On `text` with 20 variants of each item, shares of 2% to 9% at a recall of 0.70 to 0.81
 are refused under each metric. A topic that only lacked lists is still answered: 0.50 to 0.72 became 0.90 to 0.95 for three seeds.
 
+**A shortfall within the interval.** With a log of 1,000 queries, the interval let far more than 0.02 pass. A k whose interval does not lie above the target
+now reads the precise tier, through `min_compact_k`. Refusing it instead would refuse healthy values of k on some days. The table has 20,000 rows in groups
+of 10 variants, `--k-range 1000:1000` and 3,000 queries. Each cell is the recall and the lists.
+
+| Spread of the variants | k = 1 | k = 3 | k = 10 |
+| --- | --- | --- | --- |
+| 3% | 0.804, 43 → 0.993, 162 | 0.866, 43 → 0.995, 162 | 0.978, 43, unchanged |
+| 6% | Refused, unchanged | 0.862, 42 → 0.997, 162 | 0.961, 41, unchanged |
+| 10% | 0.877, 41 → 0.997, 162 | 0.905, 41 → 0.996, 162 | 0.962, 41, unchanged |
+
+No k in the range changes. A version without that tier, as with a small `--max-excluded-ids`, still passes such a shortfall:
+`test_k_below_the_range_reaches_the_target_without_a_precise_tier` is an expected failure.
+
 **Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. Such a correction
 adds no refusal if all requests below the range together reach the target on average. Otherwise it
 [can also refuse a k whose own requests reach it](correction-refuses-healthy-k.md). Under about 5% of the traffic, the refusal can take a further correction.
 The limits of exclusions are still measured on all queries.
 
-**Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
+**Tests.** `test_k_below_the_range_reaches_the_target_although_the_gate_has_few_queries`, `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
 `test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`, `test_correction_keeps_answering_a_k_below_the_range`,
 `test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range`, `test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range`,
 `test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused`, `AuditedRequestsBelowTheRangeGetMoreBits`.

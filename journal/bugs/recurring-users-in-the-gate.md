@@ -56,4 +56,7 @@ a log of few users with large changes is also a log of independent queries about
 20 dense topics. A recalibration keeps a group with over 1% of the queries even if some were trained on, because drift
 there could otherwise never be corrected. Lists of 0.3.0 have only hashes of their trained queries.
 
-**Tests.** `RecurringUserTest`, `test_users_outside_a_log_of_recurring_users_reach_the_target`.
+That shortfall no longer repeats on `tower`. With 60,000 rows and two logs of 20 users, none of 1,500 other users is below 0.80 at k = 100 or 1,000. Their mean
+is 0.95 to 0.98, and they read 500 to 1,600 lists. `text` was not measured again.
+
+**Tests.** `RecurringUserTest`, `test_users_outside_a_log_of_very_few_users_reach_the_target`, `test_users_outside_a_log_of_recurring_users_reach_the_target`.

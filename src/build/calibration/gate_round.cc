@@ -215,18 +215,29 @@ void ReportRoutingBytes(Samples samples, int curve_index, pb::RecallAtK& result)
   result.set_routing_bytes_mean(total_bytes / samples.size());
 }
 
-// Such a k already reads the lists of a larger one, so only more bits would raise its recall.
-uint32_t FindMaxRefusedK(Samples samples, const pb::CalibrationState& state,
-                         int first_curve_index) {
+// Returns the k before the first one from which no measured k below the range `is_below_target`, or
+// 0. Such a k already reads the lists of a larger one, so only finer codes raise its recall.
+uint32_t FindMaxMissedK(Samples samples, const pb::CalibrationState& state, int first_curve_index,
+                        bool (*is_below_target)(double, std::span<const SearchOutcome>)) {
   const std::vector<uint32_t> ks = GetKsBelowRange(state.model());
   uint32_t min_accepted_k = state.model().knots(0).k();
   for (int i = std::ssize(ks) - 1; i >= 0; min_accepted_k = ks[i--]) {
-    if (IsRecallIntervalBelow(state.report().promise().target(),
-                              CollectOutcomes(samples, first_curve_index + i))) {
+    if (is_below_target(state.report().promise().target(),
+                        CollectOutcomes(samples, first_curve_index + i))) {
       return min_accepted_k - 1;
     }
   }
   return 0;
+}
+
+// A k below the range is refused only for a significant shortfall. Wherever the gate does not show
+// that the compact codes reach the target, it therefore reads the precise lists.
+void MoveUnprovenKsToPreciseTier(Samples samples, int first_curve_index,
+                                 pb::CalibrationState& state) {
+  if (!state.model().has_tier_limits()) return;
+  const uint32_t max_k = FindMaxMissedK(samples, state, first_curve_index, MayRecallBeBelow);
+  pb::TierLimits& limits = *state.mutable_model()->mutable_tier_limits();
+  if (max_k > 0) limits.set_min_compact_k(std::max(limits.min_compact_k(), max_k + 1));
 }
 
 // Returns the samples that are the nearest to any of the canonical queries in `query_values`.
@@ -502,13 +513,15 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
     state.set_has_checked_regions(true);
     if (ChooseCheckedRegions(samples, ks, *state.mutable_model())) return false;
   }
-  report.set_max_refused_k(FindMaxRefusedK(samples, state, std::ssize(ks) + 1));
+  report.set_max_refused_k(
+      FindMaxMissedK(samples, state, std::ssize(ks) + 1, IsRecallIntervalBelow));
   // The queries that request a k below the range may be a small share of `samples`.
   const auto below_range_samples =
       FindNearestSamples(samples, state.metric(), attempt.queries_below_range);
   if (below_range_samples.size() >= kMinBelowRangeSampleCount) {
     report.set_max_refused_k(std::max(
-        report.max_refused_k(), FindMaxRefusedK(below_range_samples, state, std::ssize(ks) + 1)));
+        report.max_refused_k(),
+        FindMaxMissedK(below_range_samples, state, std::ssize(ks) + 1, IsRecallIntervalBelow)));
   }
   ReportExclusionLimits(samples, state,
                         std::ssize(ks) + 1 + std::ssize(GetKsBelowRange(state.model())), report);
@@ -579,6 +592,7 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
     RETURN_IF_ERROR(
         CheckMissedRequest(attempt.missed_request, samples, std::ssize(ks) + 1, report));
   }
+  MoveUnprovenKsToPreciseTier(samples, std::ssize(ks) + 1, state);
   *state.mutable_report() = std::move(report);
   return true;
 }

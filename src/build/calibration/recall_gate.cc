@@ -111,6 +111,11 @@ bool IsRecallIntervalBelow(double target, std::span<const SearchOutcome> outcome
   return IsRecallBelow(recall.mean + kIntervalStandardErrorCount * recall.standard_error, target);
 }
 
+bool MayRecallBeBelow(double target, std::span<const SearchOutcome> outcomes) {
+  const MeanRecall recall = ComputeWeightedRecall(outcomes);
+  return IsRecallBelow(recall.mean - kIntervalStandardErrorCount * recall.standard_error, target);
+}
+
 absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
                                       std::span<const SearchOutcome> outcomes, bool can_add_bits) {
   constexpr size_t kMinQueryCount = 20;

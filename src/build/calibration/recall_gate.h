@@ -32,6 +32,8 @@ MeanRecall ComputeWeightedRecall(std::span<const SearchOutcome> outcomes);
 // Whether the mean recall of `outcomes`, which is not empty, or its 95% interval is below `target`.
 bool IsMeanRecallBelow(double target, std::span<const SearchOutcome> outcomes);
 bool IsRecallIntervalBelow(double target, std::span<const SearchOutcome> outcomes);
+// Whether the lower end of that interval is below `target`.
+bool MayRecallBeBelow(double target, std::span<const SearchOutcome> outcomes);
 
 // Returns OUT_OF_RANGE if `outcomes`, those of the queries whose results denied ids displaced, are
 // significantly below `target`. Such queries already read more lists, so they need more bits.
