@@ -91,5 +91,34 @@ results. A query reads a nearly constant share of them. The constant, 2.25% at f
 queries first. That lowered the tasks from 3.63 to 3.29 and from 3.31 to 3.27 on two rings, and from 2.25 to 2.15 on `rec`. But it concentrates the large
 queries in one shard. The simulated rate with a node down fell by 2%, 11% and 1%, and the cluster missed 2.5% instead of 1.8% at 4,900/s. It is reverted.
 
-**Costs.** A shard of the ring has no spare replica while a node is down. Once over 16,384 upserted rows wait, a query calls 18 other shards for them
-instead of 5. Neither was measured here. The training takes about 13% more CPU time.
+With scans divided among replicas, and a busier machine, the two layouts missed 1.6% and 1.2% at 4,400/s, 4.3% and 3.6% at 5,000/s, and 1.4% and 0.6%
+with a node killed. Their saturation was equal, at 6,280 and 6,120. **So the ring saves a fifth of the bytes, but no CPU time.**
+
+**More second homes did not win.** With `kMovableLoadValue` at 5 and a weight of 0.7 for second homes, the simulated rate with a node down rose from 3,970 to 4,790.
+In the cluster, a query took 0.4 more nodes and 0.2 ms more CPU time, and missed 1.0% instead of 1.1% at 4,200/s, and 1.0% instead of 0.6% with a node killed.
+Letting a query skip 15% of its groups instead of 10% removes half a task, for 1% to 3% more lists at equal recall. It was not adopted.
+
+## Costs
+
+**Written rows.** Once over 16,384 upserted rows wait, a query calls every shard. These are the same lists with 100,000 such rows, at 1,500 queries/s:
+
+| Shards | CPU ms without them; with them | Mean ms |
+| --- | --- | --- |
+| 6, beyond the flash budget | 3.8; 5.2 | 4.2; 5.6 |
+| 20 | 4.1; 6.7 | 4.2; 7.1 |
+
+That is more than the copies save. If a build merges writes, the model therefore charges a third of a task for each shard, and `tower` 10M keeps four copies.
+A build before an index's first write cannot know of them.
+
+**Spare replicas.** A shard of the ring has none while a node is down, so [a stall then misses deadlines](shard-scheme.md). That was not measured again.
+
+**The build.** Eight copies take 13% more CPU time than four at 2M rows.
+
+## What stands in the way of 3.0 MB
+
+- **The flash budget.** Two replicas of 7.5 copies and of the precise lists take 880 bytes, and the rest is the least overlap that moves load.
+- **The codes.** 4 bits instead of 4.5 read 4% less at 2M rows, and about 4% less at 10M after allowing for the copies. But page 2 then needs a probe k of 8,750 instead of 5,800, and 3 bits
+  fail calibration. The rule for the bits is unchanged.
+- **Equal room everywhere.** The reads of a list differ tenfold between partitions, and the busiest tenth of the lists has 28% of them. Room in proportion to
+  demand would by arithmetic save 7%, but make the overlap dearer and rare queries harder. It was not built.
+- The manual's 2.9 MB was not reproduced: 8 copies in one shard read about 3.1 here, with a probe model that was fitted for 10 shards.

@@ -164,7 +164,8 @@ double RaiseCopiesForDemand(const pb::BuildSpec& spec, uint64_t vector_count,
        .hot_bytes_per_copy = hot_bytes_per_copy,
        .cold_bytes = cold_bytes + EstimatePreciseListBytes(vector_count, codec),
        .visited_bytes_per_copy =
-           space.visited_entry_count() / max_copies * codec.list_bytes() / codec.list_capacity()},
+           space.visited_entry_count() / max_copies * codec.list_bytes() / codec.list_capacity(),
+       .receives_writes = spec.base_revision() > spec.input_revision()},
       min_copies, max_copies);
 }
 

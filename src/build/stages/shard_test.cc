@@ -110,6 +110,9 @@ TEST(ShardStageTest, CopiesForLargeQueriesReplaceAReplicaWithinTheFlashBudget) {
   EXPECT_EQ(ComputeMaxListCopies(spec, kVectorCount, codec, space), 4);
   space.set_visited_entry_count(1e7);
   EXPECT_GT(ComputeMaxListCopies(spec, kVectorCount, codec, space), 7);
+  // On the ring, a query would call 20 shards for the written rows instead of 6.
+  spec.set_base_revision(1);
+  EXPECT_EQ(ComputeMaxListCopies(spec, kVectorCount, codec, space), 4);
 
   pb::ObjectRef& list_object = *lists.add_partitions()->mutable_lists();
   list_object.set_size((4 * 44 + 110) * kVectorCount);

@@ -16,6 +16,8 @@ constexpr double kReferenceCopies = 4;
 constexpr double kCopyExponent = -1.0 / 3;
 // A task in a further shard occupies its nodes as long as the reads and scans of this many bytes.
 constexpr double kTaskCostBytes = 256 << 10;
+// The same for a call that searches the written rows of a shard.
+constexpr double kWrittenRowCallBytes = kTaskCostBytes / 3;
 // A smaller gain is within the error of the model.
 constexpr double kMinGainBytes = kTaskCostBytes / 2;
 // With less overlap of the hot lists, few queries have a second home to which load can move.
@@ -43,7 +45,8 @@ LayoutEstimate EstimateLayout(const CopyCostInputs& inputs, double copies) {
   const double held_share = std::min(1.0, hot_overlap / scheme.shard_count);
   const double read_bytes = kReadShare * inputs.visited_bytes_per_copy *
                             PortableExp2(kCopyExponent * PortableLog2(copies / kReferenceCopies));
-  return {.cost = read_bytes + kTaskCostBytes / std::sqrt(held_share),
+  const double call_bytes = inputs.receives_writes ? kWrittenRowCallBytes * scheme.shard_count : 0;
+  return {.cost = read_bytes + call_bytes + kTaskCostBytes / std::sqrt(held_share),
           .held_share = held_share,
           .can_move_load = held_share == 1 || hot_overlap >= kMinHotOverlap};
 }

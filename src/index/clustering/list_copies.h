@@ -18,6 +18,8 @@ struct CopyCostInputs {
   double cold_bytes = 0;
   // The hot lists of the partitions in which a mean query has results.
   double visited_bytes_per_copy = 0;
+  // Each query then also searches the written rows of every shard.
+  bool receives_writes = false;
 };
 
 // Returns the ClusteringOptions::copies, up to `max_copies`, with the lowest estimated cost of a
