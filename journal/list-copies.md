@@ -66,7 +66,8 @@ The second term is the tasks. It predicts 2.1, 2.4, 3.4 and 3.9 of them where `t
 against 2.25. A task's 256 KiB is about 0.25 ms of a core, against 3.2 µs of a core and 5.5 µs of the drives for a list.
 
 The model has no latency. On 40 VMs a round trip took 4 ms, half of the allowed mean, so where a shard holds a third of the hot lists and most queries
-stay on one node, copies may not lower that share. Elsewhere most queries already pay the round trip.
+stay on one node, copies may not lower that share. Elsewhere most queries already pay the round trip. With `--norm-sigma 0.25`, the estimated share on 40 nodes is 0.42 at
+3M rows, and should rise with the rows.
 
 The bytes must be known before the lists exist. `size-lists` therefore sums the hot lists of the partitions in which a training query has
 results. A query reads a nearly constant share of them. The constant, 2.25% at four copies, is from the first three rows:

@@ -90,7 +90,7 @@ whole index on each single node. Moves for load never lower the number of a shar
 
 ## The rules in detail
 
-These are the rules of release 0.5.0.
+These are the rules of release 0.5.0. [Large queries now get more copies](list-copies.md).
 
 The same space also pays for the copies of a vector inside the lists. The build lowers `--copies` from 8, at most
 to 4, until each node has room for all hot lists. It does not if `--copies`, `--shards` or `--shard-overlap` is given.
