@@ -53,14 +53,14 @@ class CopyChooser {
   }
 
   // `vectors` are those of `rows`. `gainers`, if not null, gets the queries that gain from each
-  // entry, by ListId::Pack.
+  // entry in the partition's own hot lists.
   void ProposeCopies(std::span<const uint32_t> rows, MatrixView vectors,
                      QueryMeanBuilder* gainers) {
     const auto propose_row = [&](const NeededRow& row, std::span<const RowCover::Copy> copies) {
       for (const auto [list, utility] : copies) {
         proposals_.push_back({rows[row.index], lists_.ids[list], utility});
       }
-      if (gainers != nullptr) cover_.AddGainers(row, lists_.ids, *gainers);
+      if (gainers != nullptr) cover_.AddGainers(row, inputs_.model.hot_list_count(), *gainers);
     };
     std::vector<NeededRow> batch;
     cover_.ForEachNeededRow(vectors, [&](NeededRow row) {
@@ -96,8 +96,7 @@ class CopyChooser {
     };
     const std::vector<uint32_t> lists = MakeIndexRange(inputs_.model.hot_list_count());
     ByteScanner(MakeReaderVectors()).FindNegative(lists_.vectors, lists, add_readers);
-    *own_demand.mutable_readers() =
-        readers.GetMeans(std::vector<uint64_t>(lists.begin(), lists.end()));
+    *own_demand.mutable_readers() = readers.GetMeans();
     for (const uint32_t list : own_demand.readers().lists()) {
       own_demand.add_ramp_widths(widths[list]);
       own_demand.add_reader_variances(variances[list]);
@@ -111,7 +110,9 @@ class CopyChooser {
     return FitParents(inputs_.model, lists_.vectors, MakeReaderVectors(), weights);
   }
 
-  QueryMeanBuilder MakeMeanBuilder() const { return {space_, cover_.demand().vectors()}; }
+  QueryMeanBuilder MakeMeanBuilder() const {
+    return {space_, cover_.demand().vectors(), inputs_.model.hot_list_count()};
+  }
 
   // `vectors` are those of the sampled `rows`. The proposals must be sorted by row.
   QueryMeasurer MakeMeasurer(std::span<const uint32_t> rows, MatrixView vectors) const {
@@ -232,15 +233,11 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
   }
   if (!trains_routing) return trial;
 
-  chooser.FindReaders(trial.demands[model.partition()]);
-  for (auto& [owner, demand] : trial.demands) {
-    std::vector<uint64_t> lists;
-    for (const uint32_t index : demand.lists()) lists.push_back(ListId{owner, index}.Pack());
-    demand.set_source(inputs.model.partition());
-    *demand.mutable_gainers() = gainers.GetMeans(lists);
-    for (const uint32_t index : demand.gainers().lists()) {
-      demand.add_measured_entry_counts(gainers.GetCallCount(ListId{owner, index}.Pack()));
-    }
+  pb::CopyDemand& own_demand = trial.demands[model.partition()];
+  chooser.FindReaders(own_demand);
+  *own_demand.mutable_gainers() = gainers.GetMeans();
+  for (const uint32_t list : own_demand.gainers().lists()) {
+    own_demand.add_measured_entry_counts(gainers.GetCallCount(list));
   }
   return trial;
 }

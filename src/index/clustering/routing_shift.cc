@@ -1,7 +1,6 @@
 #include "index/clustering/routing_shift.h"
 
 #include <algorithm>
-#include <map>
 #include <numeric>
 
 #include "index/routing/cell_geometry.h"
@@ -28,35 +27,22 @@ struct Gainers {
   std::vector<float> entry_gains;
 };
 
-Gainers MergeGainers(std::span<const pb::CopyDemand> demands, size_t list_count, size_t dimension) {
-  // Sums must not depend on the order of arrival.
-  std::map<uint32_t, const pb::CopyDemand*> demands_by_source;
-  for (const pb::CopyDemand& demand : demands) demands_by_source[demand.source()] = &demand;
+Gainers DecodeGainers(const pb::CopyDemand& demand, size_t list_count, size_t dimension) {
   Gainers result{Matrix(list_count, dimension), std::vector<float>(list_count)};
-  std::vector<float> entry_counts(list_count);
-  for (const auto& [source, demand] : demands_by_source) {
-    const pb::QueryMeans& gainers = demand->gainers();
-    const Matrix means = DecodeRows(gainers.means());
-    for (int i = 0; i < gainers.lists_size(); ++i) {
-      const uint32_t list = gainers.lists(i);
-      const float weight = gainers.weights(i);
-      const std::span<float> sum = result.means.row(list);
-      for (size_t j = 0; const float value : means.row(i)) sum[j++] += weight * value;
-      result.entry_gains[list] += weight;
-      entry_counts[list] += demand->measured_entry_counts(i);
-    }
-  }
-  for (size_t list = 0; list < list_count; ++list) {
-    if (result.entry_gains[list] == 0) continue;
-    for (float& value : result.means.row(list)) value /= result.entry_gains[list];
-    result.entry_gains[list] /= entry_counts[list] + 1;
+  const pb::QueryMeans& gainers = demand.gainers();
+  const Matrix means = DecodeRows(gainers.means());
+  for (int i = 0; i < gainers.lists_size(); ++i) {
+    const uint32_t list = gainers.lists(i);
+    std::ranges::copy(means.row(i), result.means.row(list).begin());
+    result.entry_gains[list] =
+        gainers.weights(i) / (static_cast<float>(demand.measured_entry_counts(i)) + 1);
   }
   return result;
 }
 
 }  // namespace
 
-void QueryMeanBuilder::AddQueries(uint64_t list, std::span<const uint32_t> indices,
+void QueryMeanBuilder::AddQueries(uint32_t list, std::span<const uint32_t> indices,
                                   std::span<const float> weights) {
   Sum& sum = sums_[list];
   sum.values.resize(space_.dimension());
@@ -65,16 +51,16 @@ void QueryMeanBuilder::AddQueries(uint64_t list, std::span<const uint32_t> indic
   ++sum.call_count;
 }
 
-pb::QueryMeans QueryMeanBuilder::GetMeans(std::span<const uint64_t> lists) const {
+pb::QueryMeans QueryMeanBuilder::GetMeans() const {
   pb::QueryMeans result;
   Matrix means(0, space_.dimension());
-  for (const uint64_t list : lists) {
-    const auto sum = sums_.find(list);
-    if (sum == sums_.end() || sum->second.weight == 0) continue;
-    means.AppendRow(sum->second.values);
-    space_.ConvertToMeanQuery(sum->second.weight, means.row(means.row_count() - 1));
-    result.add_lists(static_cast<uint32_t>(list));
-    result.add_weights(sum->second.weight);
+  for (uint32_t list = 0; list < sums_.size(); ++list) {
+    const Sum& sum = sums_[list];
+    if (sum.weight == 0) continue;
+    means.AppendRow(sum.values);
+    space_.ConvertToMeanQuery(sum.weight, means.row(means.row_count() - 1));
+    result.add_lists(list);
+    result.add_weights(sum.weight);
   }
   *result.mutable_means() = QuantizeRows(means);
   return result;
@@ -101,7 +87,7 @@ void TrainRouting(Metric metric, const pb::ListModel& model,
   if (own == demands.end() || own->readers().lists().empty()) return;
   const pb::QueryMeans& readers = own->readers();
   const Matrix reader_means = DecodeRows(readers.means());
-  const Gainers gainers = MergeGainers(demands, state.biases_size(), model.center_size());
+  const Gainers gainers = DecodeGainers(*own, state.biases_size(), model.center_size());
 
   double total_gain = 0;
   for (const uint32_t list : readers.lists()) total_gain += gainers.entry_gains[list];

@@ -1,14 +1,16 @@
 // Trains the routing of hot lists. A step turns each routing vector from the mean of the queries
 // that read the list toward the mean of those that gain from it. It also lowers the bias of a list
 // whose entries gain more for each read than those of nearby lists, so that more queries read it.
+//
+// Both sets are taken from the queries that the list's partition has received, so only the entries
+// of its own rows count as gains. Other partitions have gainers that it never sees as readers, and
+// with those the steps do not converge; see journal/bugs/routing-training-diverges.md.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
-
-#include <absl/container/flat_hash_map.h>
 
 #include "flashvec/internal/clustering.pb.h"
 #include "index/clustering/clustering_options.h"
@@ -18,20 +20,20 @@
 
 namespace flashvec {
 
-// Weighted means of queries, for those of many lists that get any. A list is a ListId::Pack.
+// Weighted means of queries, for those of `list_count` lists that get any.
 class QueryMeanBuilder {
  public:
   // `queries` are from `space`. Both must outlive the builder.
-  QueryMeanBuilder(const ScoreSpace& space, const ByteVectors& queries)
-      : space_(space), queries_(queries) {}
+  QueryMeanBuilder(const ScoreSpace& space, const ByteVectors& queries, size_t list_count)
+      : space_(space), queries_(queries), sums_(list_count) {}
 
   // `weights` has one value, at least 0, for each of `indices`.
-  void AddQueries(uint64_t list, std::span<const uint32_t> indices, std::span<const float> weights);
+  void AddQueries(uint32_t list, std::span<const uint32_t> indices, std::span<const float> weights);
 
-  pb::QueryMeans GetMeans(std::span<const uint64_t> lists) const;
+  pb::QueryMeans GetMeans() const;
 
   // The number of AddQueries calls for a `list` that has a mean.
-  uint32_t GetCallCount(uint64_t list) const { return sums_.at(list).call_count; }
+  uint32_t GetCallCount(uint32_t list) const { return sums_[list].call_count; }
 
  private:
   struct Sum {
@@ -42,7 +44,7 @@ class QueryMeanBuilder {
 
   const ScoreSpace& space_;
   const ByteVectors& queries_;
-  absl::flat_hash_map<uint64_t, Sum> sums_;
+  std::vector<Sum> sums_;
 };
 
 // Returns the gain from an entry for each read, over the lists of `neighbors`, or 0 before the

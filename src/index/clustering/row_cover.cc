@@ -227,12 +227,13 @@ void RowCover::ChooseCandidates(const NeededRow& row) {
 }
 
 // The remaining weight of a query includes the factor 1 - p of the readers in copy_chooser.cc.
-void RowCover::AddGainers(const NeededRow& row, std::span<const ListId> list_ids,
+void RowCover::AddGainers(const NeededRow& row, size_t list_count,
                           QueryMeanBuilder& gainers) const {
   const float unit = GetWeightUnit(row) / kFullProbability;
   std::vector<float> gains(queries_.size());
   std::vector<uint32_t> indices(queries_.size());
   for (const uint32_t candidate : chosen_) {
+    if (candidates_[candidate] >= list_count) continue;
     const int16_t* probabilities = &probabilities_[candidate * query_panels_.stride()];
     // Samples as SampleNeeds does.
     const int min_gain = ComputeDotProduct(weights_, probabilities) / kGainerCount + 1;
@@ -247,8 +248,7 @@ void RowCover::AddGainers(const NeededRow& row, std::span<const ListId> list_ids
       skipped_gain -= kept_count * min_gain;
       count += kept_count;
     }
-    gainers.AddQueries(list_ids[candidates_[candidate]].Pack(), std::span(indices).first(count),
-                       gains);
+    gainers.AddQueries(candidates_[candidate], std::span(indices).first(count), gains);
   }
 }
 

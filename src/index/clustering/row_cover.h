@@ -70,10 +70,9 @@ class RowCover {
   // be a random sample; see CandidateFinder.
   void ChooseCopies(std::span<const NeededRow> rows, Visitor visit);
 
-  // During the visit of `row`, adds the queries that gain from each of its entries to `gainers`, by
-  // the ListId::Pack of `list_ids`.
-  void AddGainers(const NeededRow& row, std::span<const ListId> list_ids,
-                  QueryMeanBuilder& gainers) const;
+  // During the visit of `row`, adds the queries that gain from each of its entries in the first
+  // `list_count` lists to `gainers`.
+  void AddGainers(const NeededRow& row, size_t list_count, QueryMeanBuilder& gainers) const;
 
  private:
   // Means over the queries of a partition, weighted by their results there.
