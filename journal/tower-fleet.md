@@ -73,7 +73,7 @@ No worker ran during the measurements, so no audit did. 26 of the nodes' VMs als
 | `--norm-sigma 0.25` | 0.66 / 1.41 (6d763a2c) | 1.01 / 2.15 | | 2.65 / 4.82 |
 | Without varying norms, one shard | | | 4.57 / 7.18 | |
 
-**The exponent does not hold:** it is 0.21 up to 10M and 0.35 to 0.38 from there to 100M. The cause was not isolated. Above 20M rows the build has fewer training
+**The exponent does not hold:** it is 0.21 up to 10M and 0.35 to 0.38 from there to 100M. The cause was not isolated then; it is [a divergence of the training](#the-growth-of-bytes). Above 20M rows the build has fewer training
 queries for each row, the log is limited to a million, and the routing at 100M is at its budget of 1 MB for every k.
 The nodes per query do hold, because every node has the hot lists.
 
@@ -100,3 +100,91 @@ The 20 nodes of one machine have no network, no disks and a tenth of the rows, s
 2. **Why do bytes grow faster above 10M rows?** Lift the suspected limits in groups, each in a build of 100M rows on a second set of workers: the number of training queries, the partitions that
    they search, and the room of hot rows. Lift the routing budget and the tail rule in recalibrations.
 3. **Where does the build's time go?** For each stage: when half, 90% and all of the hosts had finished, what they did until then, and why the last were last.
+
+## Where the time goes on 40 machines
+
+100M rows of `tower --norm-sigma 0.25` on 40 VMs of three Zen 4 cores, with a controller and four load generators on VMs of their own. **This is far below the brief's proportions:** a node has 2.5 million vectors instead
+of 5 billion. The VMs share their hosts with others, their processors vary by up to a factor of 2, and their traffic goes through tunnels that use their cores. The audit is off. `benchmarks.fleet.breakdown` made the tables.
+
+### The build at e8b30535
+
+It took **1,862 s**, and 81 more to load, on 128 cores with 212 workers, of which 118 were killed, paused or cut off in the first 12 minutes. That wasted 0.5% of the CPU time. Its tasks took 66,800 CPU s,
+so **the limit for this algorithm is 519 s**. Repeated stages are summed. The shares are of the time until 90% of the hosts had finished.
+
+| Stage | Limit, s | Half; 90%; last host, s | Cores: user; kernel; steal; idle | Tasks: running; runnable; blocked | Network GB | Last task: start; s; CPU s; MB read |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pin` | 1 | 0; 0; 44 | | | 0 | 0; 44; 65; |
+| `scan` | 1 | 7; 8; 9 | 10%; 27%; 17%; 47% | 8%; 8%; 85% | 23 | 5; 3; 0; |
+| `assign` | 15 | 23; 25; 26 | 59%; 20%; 8%; 13% | 40%; 34%; 26% | 57 | 19; 7; 2; 4 |
+| `store-rows` | 2 | 10; 13; 14 | 18%; 30%; 12%; 40% | 16%; 22%; 62% | 54 | 12; 2; 1; 67 |
+| `search` | 15 | 23; 27; 38 | 52%; 14%; 7%; 27% | 44%; 39%; 16% | 35 | 0; 38; 15; 33 |
+| `size-lists` | 5 | 20; 22; 22 | 24%; 29%; 14%; 33% | 12%; 20%; 67% | 98 | 8; 14; 3; 327 |
+| `cluster` | 58 | 101; 114; 142 | 52%; 20%; 11%; 17% | 37%; 45%; 18% | 328 | 0; 142; 79; 3,952 |
+| `price` x 13 | 30 | 94; 124; 152 | 24%; 24%; 11%; 42% | 20%; 20%; 59% | 344 | 22; 130; 27; 509 |
+| `trial` x 12 | 177 | 351; 403; 582 | 43%; 23%; 12%; 22% | 28%; 40%; 33% | 1,186 | 25; 556; 228; 21,565 |
+| `shuffle` x 31 | 18 | 127; 195; 258 | 9%; 24%; 11%; 56% | 13%; 13%; 73% | 597 | 0; 255; 28; 2,692 |
+| `spill` | 46 | 63; 73; 86 | 63%; 14%; 8%; 15% | 44%; 46%; 11% | 119 | 0; 86; 50; 290 |
+| `pack` | 26 | 38; 44; 63 | 58%; 15%; 9%; 18% | 42%; 38%; 19% | 89 | 0; 63; 25; 208 |
+| `verify`, `shard` | 8 | 30; 34; 46 | 28%; 25%; 15%; 33% in `verify` | 20%; 22%; 58% | 122 | 13; 32; 18; 181 |
+| `measure` x 4 | 115 | 328; 342; 356 | 34%; 34%; 13%; 19% | Not valid: its threads are too short to sample | 851 | 288; 67; 18; 593 |
+| `calibrate` x 4 | 0 | 0; 0; 19 | | | 0 | 0; 18; 16; 12 |
+| **All** | **519** | **1,216; 1,427; 1,861** | 36%; 25%; 12%; 28% | | 3,904 | |
+
+A blocked task waits for the store, whose objects were nearly all in the page cache. The store and the tunnels run on the workers' cores, and the 3.9 TB that they moved are most of the kernel's share.
+
+**Why the last were last:** more work, not faults or slow machines. The long tails add up to 434 s. In `search`, `cluster`, `trial`, `spill` and `pack`, the last task started at once and ran for the whole stage. It has a partition of
+the longest rows, which receives most training queries: 3 to 4 GB and 50 to 79 CPU s when it measures them, against a median of 0.1 to 0.3 GB and 4 to 11 s. `pin` is one task.
+Nine of the 13 `price` stages, and their shuffles, also sent 17 GB of training queries that had not changed.
+
+### Queries at e8b30535, with the phase timers
+
+A second set of 30 VMs was building meanwhile. A query reads 3.6 MB in 441 lists on one node. **The limit** is the nodes' cores: 11,500 queries/s at 3.5 ms each, where the drives allow 16,800. With a timeout of 100 ms the fleet answered 8,560.
+
+| 6,100 queries/s for 20 s; mean ms | Typical | Slowest 1% of the answers | Control: typical; slowest |
+| --- | --- | --- | --- |
+| **Latency** | **11.99** | **26.66** | 4.16; 26.51 |
+| The generator's delay | 0.32 | 9.06 | 0.28; 9.56 |
+| Network, client and earlier attempts | 4.20 | 11.54 | 3.88; 16.95 |
+| Queueing | 0.28 | 0.20 | |
+| Routing | 0.46 | 0.44 | |
+| Read system calls, and other queries | 3.92 | 3.24 | |
+| Waiting for the drives | 1.96 | 1.46 | |
+| Scans | 0.83 | 0.70 | |
+| Waiting for other nodes | 0.01 | 0 | |
+| Lists | 409 | 351 | |
+
+| Generator | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Steal, share of its cores | 43% | 19% | 2% | 43% |
+| Missed at 6,100 queries/s | 69% | 15% | 5.3% | 63% |
+| Missed at 3,000 | 41% | 11% | 1.9% | 3.0% |
+| Missed in the control | 50% | 1.0% | 0% | 14% |
+
+The median node ran for 55% of the time and the busiest for 70%. A disk took 1.1 to 2.3 ms for each of 18,000 to 70,000 reads/s, and was at most 68% busy. Nodes lost 0% to 30% of their cores to steal, and the dispatcher gave
+those with the most a third of the load.
+
+**Why no rate held.** The round trip takes 4 of the 8 ms that the mean may have, and an idle node needs 5.6 ms for 416 lists, so even 1,500 queries/s had a median of 10.4 ms. No policy can fix that, only fewer bytes. Then a query has 8 ms left for any stall, and
+most misses are those of a stalled generator: the slowest answers are ordinary queries, and 89% of the misses are timeouts. The client's second attempt, after 11 ms, went out for 7% of the queries and mostly came too late.
+
+## The growth of bytes
+
+The mean lists of the calibration's pilot at k = 1,000 / 3,000, in one shard with 8 copies except for the last column, which is the fleet's with 4. All have 4-bit codes and 211 to 216 entries in a list.
+
+| 1M | 3M | 10M | 30M | 100M |
+| --- | --- | --- | --- | --- |
+| 67 / 158 | 77 / 186 | 90 / 218 | 116 / 259 | 262 / 494 |
+
+The exponent is 0.13 to 0.23 up to 30M, so the growth is a step and not a curve. I had planned to lift each limit at 100M rows, but such a build takes half an hour, so each was lowered at 10M rows to what it is at 100M.
+
+| Suspect | Evidence | Verdict |
+| --- | --- | --- |
+| The log's limit of a million, and fewer training queries | The share at 100M is 0.77. With that and two thirds of the log, 10M needs 92 / 221 | 2% |
+| The memory for a partition's queries | With a tenth: 96 / 221 | 1% to 7% |
+| The routing budget of 1 MB | At 100M it lost 0.004 of the recall against 1,024 groups | A few percent; not recalibrated |
+| The tail rule | The mean recall is 0.906 to 0.908 at 100M and 0.905 at 10M | Not binding |
+| Cold lists that outrank hot ones, my first guess | 0.1 of a query's best 512 lists are cold | Wrong |
+| Too few bits, my second guess | Of the best 1,000 rows, 96.2% are in an answer for k = 3,000, and 94.6% among its first 1,000 | Small |
+| The long rows that every query searches | With 3% instead of 10%, and a tenth of the searched partitions: 90 / 209 | None alone |
+| **The same, and a tenth of the asked partitions** | **216 / 375**, with the same loss in the first groups as at 100M | [The training of the routing diverged](bugs/routing-training-diverges.md) |
+
+The levels above the partitions were not examined. With 24 copies instead of 8, 10M needs 93 / 197, so more space gains little.

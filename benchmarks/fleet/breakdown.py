@@ -189,7 +189,7 @@ def print_load(options: argparse.Namespace, hosts: dict[str, HostUsage]) -> None
         increases = usage.get_increases(report["start_time"], end_time)
         if not (duration_s := increases["time"]):
             continue
-        node_cpu = max(int(key[3:-5]) for key in increases if key.endswith(".idle"))
+        node_cpu = options.node_cpu
         read_count = increases["disk.read_count"]
         rows.append([
             name,
@@ -203,7 +203,7 @@ def print_load(options: argparse.Namespace, hosts: dict[str, HostUsage]) -> None
             f"{increases['disk.busy_s'] / duration_s:.0%}",
         ])  # fmt: skip
     header = (
-        "Host", "Node: running; runnable", f"Last core: {'; '.join(CPU_STATES)}", "Other cores",
+        "Host", "Node: running; runnable", f"Its core: {'; '.join(CPU_STATES)}", "Other cores",
         "Disk MB/s", "Reads/s", "ms per read", "Disk busy",
     )  # fmt: skip
     print_table(header, sorted(rows, key=lambda row: row[1], reverse=True))
@@ -219,6 +219,7 @@ def main() -> None:
     build.set_defaults(print_breakdown=print_build)
     load = tables.add_parser("load", help=print_load.__doc__)
     load.add_argument("report", type=Path)
+    load.add_argument("--node-cpu", type=int, required=True, help="that of `start`")
     load.set_defaults(print_breakdown=print_load)
     options = parser.parse_args()
     paths = sorted(options.log_directory.glob("*/monitor.log"))
