@@ -1,6 +1,7 @@
 #include "index/routing/shard_map.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <numeric>
 #include <ranges>
@@ -81,9 +82,11 @@ absl::StatusOr<ShardMap> ShardMap::Create(const pb::VersionManifest& manifest,
   }
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
     GroupMask held_groups = 0;
+    uint64_t& shard_bits = map.first_shard_bits_.emplace_back();
     const std::span<const PartitionCopy> copies = map.GetCopies(partition);
     GroupMask common_groups = copies.size() == map.shard_count() ? kAllGroups : 0;
     for (const PartitionCopy& copy : copies) {
+      if (copy.shard < 64) shard_bits |= uint64_t{1} << copy.shard;
       held_groups |= copy.groups;
       common_groups &= copy.groups;
     }
@@ -101,6 +104,12 @@ std::span<const PartitionCopy> ShardMap::GetCopies(uint32_t partition) const {
 
 bool ShardMap::HoldsGroup(uint32_t shard, GroupId group) const {
   const std::span<const PartitionCopy> copies = GetCopies(group.partition);
+  if (shard < 64) {
+    const uint64_t bits = first_shard_bits_[group.partition] << (63 - shard);
+    // Without a branch. If the shard has no copy, this is that of another one.
+    const GroupMask groups = copies[std::max(std::popcount(bits), 1) - 1].groups;
+    return (bits >> 63 & groups >> group.index % kGroupMaskBits) != 0;
+  }
   const auto copy = std::ranges::lower_bound(copies, shard, {}, &PartitionCopy::shard);
   return copy != copies.end() && copy->shard == shard &&
          (copy->groups & GetGroupBit(group.index)) != 0;

@@ -135,6 +135,8 @@ class ShardMap {
   std::vector<PartitionCopy> copies_;
   // By partition: the groups that every shard holds.
   std::vector<GroupMask> common_groups_;
+  // By partition: bit s is set if shard s < 64 has a copy, which locates that without a search.
+  std::vector<uint64_t> first_shard_bits_;
   std::vector<int32_t> penalties_;
   std::optional<HomeTable> home_table_;
 };

@@ -84,6 +84,24 @@ TEST(ShardMapTest, GroupBelongsToTheFirstShardOfTheCoverThatHoldsIt) {
   EXPECT_EQ(map.FindShard({.homes = {1}}, {0, 2}), std::nullopt);
 }
 
+TEST(ShardMapTest, FindsTheCopyOfEachOfManyShards) {
+  constexpr uint32_t kShardCount = 70;
+  ShardMap::ShardManifests manifests;
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    pb::ShardManifest& shard = *manifests.Add();
+    if (index % 4 == 0) continue;
+    shard.add_partitions(0);
+    shard.add_group_masks(index + 1 == kShardCount ? kAllGroups : GetGroupBit(index));
+  }
+  ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap(manifests, 1));
+  for (uint32_t shard = 0; shard + 1 < kShardCount; ++shard) {
+    for (uint32_t group = 0; group < kGroupMaskBits; ++group) {
+      EXPECT_EQ(map.FindShard({.homes = {shard}}, {0, group}).has_value(),
+                shard % 4 != 0 && group == shard % kGroupMaskBits);
+    }
+  }
+}
+
 TEST(ShardMapTest, SkipsLowRankedGroupsFirst) {
   ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap({{0}, {1}, {2}, {3}}, 4));
   std::vector<ScoredGroup> groups(100);
