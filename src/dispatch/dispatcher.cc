@@ -340,7 +340,9 @@ class Dispatcher::PendingCall {
     }
     if (!options_.allows_hedging || class_.IsCongested()) return;
     const bool is_overdue = age >= kHedgeDelayShare * timeout_;
-    if (health == Health::kHealthy && !is_overdue) return;
+    // A node's estimate follows the sizes of its last few queries, so some node always seems fast.
+    const bool may_hedge_finish = class_.mean_latency() <= GetRemainingTime();
+    if (health == Health::kHealthy && !(is_overdue && may_hedge_finish)) return;
     if (class_.retry_budget() < kReservedRetryBudget * (health == Health::kHealthy ? 2 : 1)) return;
     // Of two suspected nodes, either may be the first to resume.
     StartFurtherAttempt(

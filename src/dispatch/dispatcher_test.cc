@@ -298,6 +298,18 @@ TEST_F(DispatcherTest, DoesNotHedgeAResponsiveNodeToOneThatWouldBeLate) {
   for (int i = 0; i < 20; ++i) EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 1);
 }
 
+TEST_F(DispatcherTest, DoesNotHedgeAResponsiveNodeIfTheMeanLatencyExceedsTheRemainingTime) {
+  for (StubNode& node : nodes_) node.latency = milliseconds(14);
+  for (int i = 0; i < 64; ++i) ASSERT_OK(Call({.replicas = kTwoNodes}).status);
+  // After a few small requests, node 1 seems to be fast. A hedge would follow at 11 ms.
+  nodes_[1].latency = milliseconds(1);
+  for (int i = 0; i < 6; ++i) ASSERT_OK(Call({.replicas = kTwoNodes.subspan(1)}).status);
+  nodes_[1].latency = milliseconds(14);
+  // A pending call makes node 0 the first choice.
+  const Task<> pending_call = StartCall({.replicas = kTwoNodes.subspan(1)}, milliseconds(2));
+  EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 1);
+}
+
 TEST_F(DispatcherTest, RetriesARefusalOnAReplicaThatHasJustRefusedAnotherCall) {
   for (StubNode& node : nodes_) node.reply = absl::ResourceExhaustedError("overloaded");
   EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 2);

@@ -45,6 +45,7 @@ ZIPF_SCENARIO(one_shard, 21, 21, 1000, 17'500, .multi_shard_share = 0);
 ZIPF_SCENARIO(two_homes_stalls, 21, 6, 1000, 11'000, .has_heavy_stalls = true, .faulty_nodes = {0});
 ZIPF_SCENARIO(one_home_steal, 39, 3, 1400, 15'600, .has_cpu_steal = true, .faulty_nodes = {0});
 ZIPF_SCENARIO(three_homes_steal, 39, 9, 1400, 15'600, .has_cpu_steal = true, .faulty_nodes = {0});
+ZIPF_SCENARIO(slow_queries_steal, 39, 9, 4000, 5000, .has_cpu_steal = true);
 SCENARIO(client_stalls, .queries_per_second = 8000, .has_client_stalls = true);
 SCENARIO(slow_queries, .mean_service_time = milliseconds(3), .queries_per_second = 4200);
 SCENARIO(slight_overload, .queries_per_second = 23'000);
