@@ -127,13 +127,10 @@ std::shared_ptr<QueuedQuery> NodeQueue::TakeQuery(size_t thread_index,
                                           ? kMaxRunningWorkDuringProtection
                                           : AdmissionQueue::kMaxRunningWork;
     const Duration work_ahead = admission.EstimateWorkAhead(priority, deadline);
-    // A query waits here so that the first free thread takes it. Without another thread, that only
-    // delays its calls to other nodes.
-    const bool may_start =
-        would_block || (is_thread_idle_.size() == 1)
-            ? work_ahead <= max_running_work
-            : work_ahead == Duration::zero() ||
-                  (work_ahead <= kMaxOvertakingWork && admission.HasWorkBehind(priority, deadline));
+    const bool may_start = would_block ? work_ahead <= max_running_work
+                                       : work_ahead == Duration::zero() ||
+                                             (work_ahead <= kMaxOvertakingWork &&
+                                              admission.HasWorkBehind(priority, deadline));
     if (!may_start) return nullptr;
 
     const std::lock_guard lock(mutex_);

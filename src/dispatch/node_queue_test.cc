@@ -101,19 +101,6 @@ TEST_F(NodeQueueTest, OnlyEarlierBytesInFlightKeepAThreadFromTakingAQuery) {
   EXPECT_EQ(TakeQuery(/*would_block=*/true), nullptr);
 }
 
-TEST_F(NodeQueueTest, TheOnlyThreadTakesAQueryWithoutWaitingUntilItWouldBlock) {
-  const TimePoint now = simulator_.GetTime();
-  AdmissionTicket ticket(admission_, Priority::kInteractive, now + seconds(1));
-  NodeQueue queue(/*thread_count=*/1);
-  for (const size_t byte_count : {10'000'000, 17'000'000}) {
-    ticket.StartReading(byte_count);
-    const auto query = std::make_shared<QueuedQuery>(Priority::kInteractive, now, now + seconds(1));
-    ASSERT_OK(queue.AddQuery(query, 0, /*is_receiver_free=*/false, admission_).status);
-    EXPECT_EQ(queue.TakeQuery(0, admission_, /*would_block=*/false, now),
-              admission_.GetLoad() <= AdmissionQueue::kMaxRunningWork ? query : nullptr);
-  }
-}
-
 TEST_F(NodeQueueTest, BatchWorkDoesNotSerializeInteractiveQueries) {
   const auto query = AddQuery();
   AdmissionTicket interactive_ticket(admission_, Priority::kInteractive, query->deadline);
