@@ -91,9 +91,19 @@ struct DividedScanner::Scan {
     }
     if (is_imported) co_return absl::OkStatus();
     call = {};
-    // A refusal would waste the other parts, and the estimate is often too high.
-    ticket.ExtendReading(part.lists.size() * scope.data().codec().list_bytes());
+    local_byte_count += CountBytes(part.lists);
+    CO_RETURN_IF_ERROR(ticket.CheckDeadline(local_byte_count));
+    ticket.ExtendReading(CountBytes(part.lists));
     co_return co_await ScanLocally(part.lists);
+  }
+
+  size_t CountBytes(std::span<const ListId> lists) const {
+    return lists.size() * scope.data().codec().list_bytes();
+  }
+
+  Task<> RecordResult(Task<absl::Status> run) {
+    status.Update(co_await run);
+    run_finished.Notify();
   }
 
   ThreadContext& context;
@@ -105,6 +115,10 @@ struct DividedScanner::Scan {
   ShardScanner& scanner;
   AdmissionTicket& ticket;
   ReadCost cost;
+  size_t local_byte_count = CountBytes(division.local_lists);
+  // The first error.
+  absl::Status status;
+  Signal run_finished{context.loop};
 };
 
 Task<absl::StatusOr<ReadCost>> DividedScanner::ScanLists(ShardScope scope,
@@ -115,11 +129,17 @@ Task<absl::StatusOr<ReadCost>> DividedScanner::ScanLists(ShardScope scope,
   context_.counters.RecordEvent(Event::kDividedScan);
   entry_factor_ = std::max(1.0, entry_factor_ * kEntryFactorDecay);
   Scan scan{context_, loader_, scope, query, std::move(division), entry_factor_, scanner, ticket};
-  std::vector<Task<absl::Status>> runs;
+  std::vector<Task<>> runs;
   runs.reserve(scan.division.parts.size() + 1);
-  for (const ScanPart& part : scan.division.parts) runs.push_back(scan.RunPart(part));
-  runs.push_back(scan.ScanLocally(scan.division.local_lists));
-  CO_RETURN_IF_ERROR(co_await AwaitAll(std::move(runs)));
+  for (const ScanPart& part : scan.division.parts) {
+    runs.push_back(scan.RecordResult(scan.RunPart(part)));
+  }
+  runs.push_back(scan.RecordResult(scan.ScanLocally(scan.division.local_lists)));
+  // Unlike AwaitAll, this ends the other runs as soon as any is refused.
+  while (scan.status.ok() && std::ranges::any_of(runs, &Task<>::IsRunning)) {
+    co_await scan.run_finished.WaitUntil(TimePoint::max());
+  }
+  CO_RETURN_IF_ERROR(scan.status);
   co_return scan.cost;
 }
 

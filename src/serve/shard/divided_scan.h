@@ -13,6 +13,7 @@ class DividedScanner {
 
   // Scans the local lists of `division`, whose bytes `ticket` has, and imports the entries of its
   // parts into `scanner`. A part is also scanned here if its helper refuses it or is suspected.
+  // Returns RESOURCE_EXHAUSTED if that could not finish in time.
   Task<absl::StatusOr<ReadCost>> ScanLists(ShardScope scope, std::span<const float> query,
                                            ScanDivision division, ShardScanner& scanner,
                                            AdmissionTicket& ticket);
