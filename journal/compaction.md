@@ -74,6 +74,8 @@ states with a range of revisions, and one pass scores each answer against the st
 
 ## Where upserted rows go
 
+This section describes release 0.5.0. [compaction-copies.md](compaction-copies.md) has the present design, which keeps this set cover only for new topics.
+
 At 10,000 upserts/s, 10M rows need a compaction every 100 s. That takes about 550 CPU seconds, but new training takes over 5,000,
 during which 12 workers fall behind by 4M rows. Sustained writes must therefore never need new training. Copies chosen by geometry
 did: on 1M `tower` rows, replacing 10% raised the lists from 190 to 208, and the next 10% caused new training.

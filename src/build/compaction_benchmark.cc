@@ -48,6 +48,7 @@ ABSL_FLAG(uint64_t, threads, 4, "");
 ABSL_FLAG(bool, stages, false, "Print a table of each build's stages");
 
 namespace flashvec {
+
 namespace {
 
 constexpr size_t kQueryCount = 500;
@@ -74,9 +75,9 @@ void PrintStageTable(const LocalBuild& build) {
 }
 
 // `rows` are by id. `upsert_rounds` has the last round that wrote each, or 0.
-absl::Status PrintResult(const LocalBuild& build, MatrixView rows,
-                         std::span<const uint64_t> upsert_rounds, MatrixView queries,
-                         ObjectStore& store) {
+absl::Status PrintResult(const LocalBuild& build, const pb::ProbeModel& first_model,
+                         MatrixView rows, std::span<const uint64_t> upsert_rounds,
+                         MatrixView queries, ObjectStore& store) {
   const auto row_count = static_cast<double>(rows.row_count());
   if (absl::GetFlag(FLAGS_stages)) PrintStageTable(build);
   double cpu_seconds = 0;
@@ -90,30 +91,33 @@ absl::Status PrintResult(const LocalBuild& build, MatrixView rows,
   search.AddVectors(rows, ids);
   const GroundTruth neighbors = std::move(search).Finish();
   ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(store, build.manifest));
-  ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(build.manifest.probe_model()));
   LocalSearcher searcher = source->CreateSearcher();
   const uint64_t min_rounds[] = {0, 1, std::ranges::max(upsert_rounds)};
-  double neighbor_counts[3] = {};
-  double found_counts[3] = {};
-  size_t list_count = 0;
-  for (size_t query = 0; query < queries.row_count(); ++query) {
-    ASSIGN_OR_RETURN(const auto answer, searcher.Search(model, {queries.row(query), kK}));
-    list_count += answer.scanned_list_count;
-    const absl::flat_hash_set<uint64_t> found_ids(answer.ids.begin(), answer.ids.end());
-    for (const ExactNeighbor& neighbor : neighbors[query]) {
-      for (size_t i = 0; i < 3 && upsert_rounds[neighbor.id] >= min_rounds[i]; ++i) {
-        ++neighbor_counts[i];
-        if (found_ids.contains(neighbor.id)) ++found_counts[i];
+  absl::PrintF("\n%s: %.1f CPU us/vector, at most %d MB in the store\n",
+               build.manifest.has_list_training() ? "compacted" : "trained",
+               cpu_seconds * 1e6 / row_count, build.peak_store_bytes / 1'000'000);
+  for (const pb::ProbeModel* proto : {&build.manifest.probe_model(), &first_model}) {
+    ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(*proto));
+    double neighbor_counts[3] = {};
+    double found_counts[3] = {};
+    size_t list_count = 0;
+    for (size_t query = 0; query < queries.row_count(); ++query) {
+      ASSIGN_OR_RETURN(const auto answer, searcher.Search(model, {queries.row(query), kK}));
+      list_count += answer.scanned_list_count;
+      const absl::flat_hash_set<uint64_t> found_ids(answer.ids.begin(), answer.ids.end());
+      for (const ExactNeighbor& neighbor : neighbors[query]) {
+        for (size_t i = 0; i < 3 && upsert_rounds[neighbor.id] >= min_rounds[i]; ++i) {
+          ++neighbor_counts[i];
+          if (found_ids.contains(neighbor.id)) ++found_counts[i];
+        }
       }
     }
+    absl::PrintF("  %s list counts: %.1f lists/query, recall %.4f, upserted %.4f, latest %.4f\n",
+                 proto == &first_model ? "first" : "own",
+                 static_cast<double>(list_count) / static_cast<double>(queries.row_count()),
+                 found_counts[0] / neighbor_counts[0], found_counts[1] / neighbor_counts[1],
+                 found_counts[2] / neighbor_counts[2]);
   }
-  absl::PrintF(
-      "\n%s: %.1f CPU us/vector, %.1f lists/query, recall %.3f, upserted %.3f, latest %.3f\n",
-      build.manifest.has_list_training() ? "compacted" : "trained", cpu_seconds * 1e6 / row_count,
-      static_cast<double>(list_count) / static_cast<double>(queries.row_count()),
-      found_counts[0] / neighbor_counts[0], found_counts[1] / neighbor_counts[1],
-      found_counts[2] / neighbor_counts[2]);
-  absl::PrintF("%d MB in the store at most\n", build.peak_store_bytes / 1'000'000);
   std::fflush(stdout);
   return absl::OkStatus();
 }
@@ -200,7 +204,8 @@ absl::Status RunBenchmark() {
   spec.mutable_promise()->set_max_excluded_ids(1000);
   ASSIGN_OR_RETURN(LocalBuild build, BuildFirstVersion(spec, *store));
   std::filesystem::remove(spec.inputs(0));
-  RETURN_IF_ERROR(PrintResult(build, rows, upsert_rounds, queries.vectors, *store));
+  const pb::ProbeModel first_model = build.manifest.probe_model();
+  RETURN_IF_ERROR(PrintResult(build, first_model, rows, upsert_rounds, queries.vectors, *store));
 
   const std::string run = absl::StrCat("run", std::random_device()());
   spec.set_index(run);
@@ -233,7 +238,7 @@ absl::Status RunBenchmark() {
       std::ranges::copy(new_rows.row(new_rows.row_count() - 1 - i), round_queries.row(i).begin());
       MoveToTopic(new_rows.row(round), round, round_queries.row(i));
     }
-    RETURN_IF_ERROR(PrintResult(build, rows, upsert_rounds, round_queries, *store));
+    RETURN_IF_ERROR(PrintResult(build, first_model, rows, upsert_rounds, round_queries, *store));
   }
   return DeleteGarbage(run, LocalBuild(), *store);
 }

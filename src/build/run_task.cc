@@ -7,7 +7,7 @@
 
 #include "build/audit/audit_tasks.h"
 #include "build/compaction/compaction_tasks.h"
-#include "build/compaction/routed_queries.h"
+#include "build/compaction/demand_queries.h"
 #include "build/compaction/stand_in_queries.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/stages/id_index.h"

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+
 #include <absl/status/statusor.h>
 
 #include "build/task/task_context.h"
@@ -26,6 +29,12 @@ inline absl::StatusOr<BaseVersion> ReadBaseVersion(const TaskContext& context) {
 
 inline absl::StatusOr<IndexSpace> GetIndexSpace(const pb::VersionManifest& manifest) {
   return IndexSpace::FromProto(manifest.codec().index_space(), manifest.dimension());
+}
+
+// The k for which a compaction of `base` chooses copies.
+inline uint32_t GetTypicalK(const pb::VersionManifest& base) {
+  constexpr uint32_t kTypicalK = 2000;
+  return std::clamp(kTypicalK, base.promise().min_k(), base.promise().max_k());
 }
 
 // `manifest` has a recall report.

@@ -7,7 +7,7 @@
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/compaction/base_version.h"
-#include "build/compaction/routed_queries.h"
+#include "build/compaction/demand_queries.h"
 #include "build/compaction/stand_in_queries.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/key_division.h"
@@ -27,7 +27,7 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kRoutedQueriesPerTask = 4096;
-// Every task that chooses lists reads all routed queries.
+// Every task that chooses lists reads the routed queries of the new topics.
 constexpr uint64_t kMinUpsertsPerTask = 16'384;
 // The first of the gate's queries also determine one factor for all list counts.
 constexpr size_t kScalingQueryCount = 3 * kCalibrationBlockSize;
@@ -240,7 +240,9 @@ class CompactionPlanner {
 
   absl::StatusOr<StagePlan> PlanStoreRows(const StageOutput& assign) {
     StageBuilder stage(history_, pb::STAGE_STORE_ROWS);
+    ASSIGN_OR_RETURN(const StageOutput* entries, history_.GetOutput(pb::STAGE_READ_ENTRIES));
     RETURN_IF_ERROR(AddPartitionTasks(pb::TASK_PROPOSE_ENTRIES, stage, [&](pb::TaskInput& task) {
+      AddBlobs(entries->blobs.Find(pb::BLOB_TRAINING_QUERIES), task);
       AddKeyedBlobs(assign.blobs, pb::BLOB_VECTORS, task);
     }));
     RETURN_IF_ERROR(AddExactSearchTasks(/*uses_stand_ins=*/true, stage));

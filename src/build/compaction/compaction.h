@@ -2,7 +2,8 @@
 // version, and the list entries of the surviving rows. After merge-writes, pin, scan and the
 // checks:
 //
-//   read-entries         Sends the entries of the old lists to the buckets of their ids.
+//   read-entries         Sends the entries of the old lists to the buckets of their ids, and routes
+//                        the training queries.
 //   assign               Sends each live row to its partition, with its entries.
 //   store-rows           Chooses lists for the upserted rows, and proposes every entry.
 //   pack, verify         As in a build, with the old routing vectors.

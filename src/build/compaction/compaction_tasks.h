@@ -18,7 +18,8 @@ absl::Status RunWidenCodecTask(TaskContext& context);
 absl::Status RunReadEntriesTask(TaskContext& context);
 absl::Status RunJoinEntriesTask(TaskContext& context);
 
-// upserted_rows.cc: sends each upserted row to its partition, with the copies that queries need.
+// upserted_rows.cc: sends each upserted row to its partition, with the copies that the queries of
+// new topics need.
 absl::Status RunChooseListsTask(TaskContext& context);
 
 // propose_entries.cc: stores the rows, completes the entries of the upserted ones, and proposes

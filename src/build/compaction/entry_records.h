@@ -18,11 +18,13 @@ namespace flashvec {
 enum class EntryOrigin : uint8_t {
   // Those of the base version.
   kRetained,
-  // The copies of an upserted row, which lacks its primary.
-  kDemand,
-  // No queries describe the traffic, so the row also needs the copies of ListChooser.
-  kGeometry,
+  // The copies that a new topic needs. The row lacks its primary and its other copies.
+  kUpserted,
 };
+
+// The utility of an upserted row's entry is higher if it may evict a retained copy, and otherwise
+// lower.
+inline bool IsRetainedUtility(float utility) { return utility > 0 && utility <= 1; }
 
 inline void AppendEntry(ListId list, bool is_primary, std::string& bytes) {
   AppendVarint(list.partition, bytes);

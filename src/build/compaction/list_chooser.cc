@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <string>
 #include <utility>
 
@@ -9,6 +10,7 @@
 
 #include "index/kernels/dense_kernels.h"
 #include "index/routing/cell_geometry.h"
+#include "storage/objects/object_ref.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
@@ -27,20 +29,26 @@ constexpr float kDiversityWeight = 0.8F;
 
 }  // namespace
 
-absl::StatusOr<std::vector<GroupBlock>> ReadRoutedGroups(ObjectStore& store,
-                                                         const pb::VersionManifest& manifest,
-                                                         uint32_t partition, uint32_t group_count) {
-  ASSIGN_OR_RETURN(const auto blocks, ReadGroupBlocks(store, manifest, partition));
-  if (blocks.size() < group_count) {
-    return absl::DataLossError(absl::StrCat("partition ", partition, " has ", blocks.size(),
+absl::StatusOr<RoutedGroups> ReadRoutedGroups(ObjectStore& store,
+                                              const pb::VersionManifest& manifest,
+                                              uint32_t partition, uint32_t group_count) {
+  pb::GroupBlocks message;
+  RETURN_IF_ERROR(
+      ReadMessage(store, manifest.partitions(static_cast<int>(partition)).group_blocks(), message));
+  if (std::cmp_less(message.blocks_size(), group_count)) {
+    return absl::DataLossError(absl::StrCat("partition ", partition, " has ", message.blocks_size(),
                                             " group blocks; expected at least ", group_count));
   }
-  std::vector<GroupBlock> groups;
-  for (const std::string& bytes : std::span(blocks).first(group_count)) {
+  RoutedGroups routed;
+  for (const std::string& bytes : message.blocks() | std::views::take(group_count)) {
     ASSIGN_OR_RETURN(GroupBlock group, GroupBlock::Parse(manifest.dimension(), bytes));
-    groups.push_back(std::move(group));
+    routed.groups.push_back(std::move(group));
   }
-  return groups;
+  const auto& prices = message.list_prices();
+  if (std::cmp_equal(prices.size(), CountLists(routed.groups))) {
+    routed.list_prices.assign(prices.begin(), prices.end());
+  }
+  return routed;
 }
 
 uint32_t CountLists(std::span<const GroupBlock> groups) {
@@ -54,10 +62,10 @@ absl::StatusOr<ListChooser> ListChooser::Create(ObjectStore& store,
   return ListChooser(store, manifest, std::move(router), cache_bytes / 2);
 }
 
-absl::StatusOr<std::span<const GroupBlock>> ListChooser::GetGroups(uint32_t partition) {
+absl::StatusOr<const RoutedGroups*> ListChooser::GetGroups(uint32_t partition) {
   LimitCache();
   ASSIGN_OR_RETURN(const Partition* loaded, LoadPartition(partition));
-  return std::span(loaded->groups);
+  return &loaded->routed;
 }
 
 void ListChooser::LimitCache() {
@@ -74,8 +82,12 @@ absl::StatusOr<std::vector<EntryProposal>> ListChooser::ProposeCopies(
   RETURN_IF_ERROR(router_->status());
   std::vector<const GroupBlock*> blocks;
   for (const ScoredGroup& group : groups) {
-    ASSIGN_OR_RETURN(const Partition* partition, LoadPartition(group.id.partition));
-    blocks.push_back(&partition->groups[group.id.index]);
+    ASSIGN_OR_RETURN(Partition* const partition, LoadPartition(group.id.partition));
+    blocks.push_back(&partition->routed.groups[group.id.index]);
+    if (partition->centroids.row_count() > 0) continue;
+    for (const GroupBlock& block : partition->routed.groups) {
+      partition->centroids.AppendRows(block.centroids().DecodeCentroids());
+    }
   }
   std::vector<ScoredList> lists;
   ScoreGroups(manifest_.metric(), vector, blocks, kCandidateCount, lists);
@@ -111,15 +123,13 @@ absl::StatusOr<std::vector<EntryProposal>> ListChooser::ProposeCopies(
   return proposals;
 }
 
-absl::StatusOr<const ListChooser::Partition*> ListChooser::LoadPartition(uint32_t index) {
+absl::StatusOr<ListChooser::Partition*> ListChooser::LoadPartition(uint32_t index) {
   if (const auto entry = partitions_.find(index); entry != partitions_.end()) return &entry->second;
   Partition partition{.centroids = Matrix(0, manifest_.dimension())};
-  ASSIGN_OR_RETURN(partition.groups, ReadRoutedGroups(store_, manifest_, index,
+  ASSIGN_OR_RETURN(partition.routed, ReadRoutedGroups(store_, manifest_, index,
                                                       router_->router().GetGroupCount(index)));
-  for (const GroupBlock& group : partition.groups) {
-    partition.centroids.AppendRows(group.centroids().DecodeCentroids());
-  }
-  centroid_bytes_ += partition.centroids.row_count() * manifest_.dimension() * sizeof(float);
+  centroid_bytes_ +=
+      size_t{CountLists(partition.routed.groups)} * manifest_.dimension() * sizeof(float);
   return &partitions_.emplace(index, std::move(partition)).first->second;
 }
 

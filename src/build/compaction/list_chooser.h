@@ -17,11 +17,17 @@
 
 namespace flashvec {
 
-// Returns the blocks of the first `group_count` groups of `partition`. Those that the router has
-// precede the value lists and the precise lists.
-absl::StatusOr<std::vector<GroupBlock>> ReadRoutedGroups(ObjectStore& store,
-                                                         const pb::VersionManifest& manifest,
-                                                         uint32_t partition, uint32_t group_count);
+struct RoutedGroups {
+  std::vector<GroupBlock> groups;
+  // For each of their lists, or empty; see copy_prices.h.
+  std::vector<float> list_prices;
+};
+
+// Returns the first `group_count` groups of `partition`. Those that the router has precede the
+// value lists and the precise lists.
+absl::StatusOr<RoutedGroups> ReadRoutedGroups(ObjectStore& store,
+                                              const pb::VersionManifest& manifest,
+                                              uint32_t partition, uint32_t group_count);
 
 // The number of lists in a result of ReadRoutedGroups.
 uint32_t CountLists(std::span<const GroupBlock> groups);
@@ -35,7 +41,7 @@ class ListChooser {
                                             size_t cache_bytes);
 
   // Returns the routed groups of `partition`, which are valid until the next call.
-  absl::StatusOr<std::span<const GroupBlock>> GetGroups(uint32_t partition);
+  absl::StatusOr<const RoutedGroups*> GetGroups(uint32_t partition);
 
   // Returns copies with `row` 0, by descending utility. That is at least 1 for the copies that the
   // row needs, and is negative for those that only fill free room.
@@ -43,8 +49,8 @@ class ListChooser {
 
  private:
   struct Partition {
-    std::vector<GroupBlock> groups;
-    Matrix centroids;  // By list index.
+    RoutedGroups routed;
+    Matrix centroids;  // By list index. Empty until ProposeCopies needs them.
   };
 
   ListChooser(ObjectStore& store, const pb::VersionManifest& manifest,
@@ -52,7 +58,7 @@ class ListChooser {
       : store_(store), manifest_(manifest), router_(std::move(router)), cache_bytes_(cache_bytes) {}
 
   void LimitCache();
-  absl::StatusOr<const Partition*> LoadPartition(uint32_t index);
+  absl::StatusOr<Partition*> LoadPartition(uint32_t index);
   // Returns the unit vector from `vector` toward each of `lists`, whose partitions are loaded.
   Matrix ComputeDirections(std::span<const float> vector, std::span<const ScoredList> lists) const;
 

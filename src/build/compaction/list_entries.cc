@@ -23,10 +23,10 @@ using EntriesById = absl::flat_hash_map<uint64_t, std::string>;
 absl::Status SendEntries(const BaseVersion& base, const Codec& codec, uint32_t partition,
                          const TaskContext& context, ShuffleWriter& writer) {
   ASSIGN_OR_RETURN(
-      const auto groups,
+      const RoutedGroups routed,
       ReadRoutedGroups(context.store(), base.manifest, partition,
                        base.router_directory.group_counts(static_cast<int>(partition))));
-  const uint32_t list_count = CountLists(groups);
+  const uint32_t list_count = CountLists(routed.groups);
   if (list_count == 0) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::string lists,
                    ReadLists(context.store(), base.manifest, codec, {partition, 0}, list_count));

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -6,8 +7,10 @@
 
 #include "build/compaction/base_version.h"
 #include "build/compaction/compaction_tasks.h"
+#include "build/compaction/demand_queries.h"
 #include "build/compaction/entry_records.h"
 #include "build/compaction/list_chooser.h"
+#include "build/compaction/priced_copies.h"
 #include "build/compaction/primary_lists.h"
 #include "build/planning/build_layout.h"
 #include "build/stages/proposal_records.h"
@@ -19,8 +22,8 @@
 namespace flashvec {
 namespace {
 
-// The trained utilities are not stored. These are below 1 and random, and make a full list tend
-// to drop the copies of the rows that have the most.
+// The trained utilities are not stored. These satisfy IsRetainedUtility, are random, and make a
+// full list tend to drop the copies of the rows that have the most.
 void SetRetainedUtilities(uint64_t id, std::span<EntryProposal> entries) {
   constexpr uint64_t kUtilityCount = 1 << 20;
   for (EntryProposal& entry : entries) {
@@ -30,7 +33,31 @@ void SetRetainedUtilities(uint64_t id, std::span<EntryProposal> entries) {
   }
 }
 
-absl::Status ProposeEntries(const Codec& codec, uint32_t partition, ListChooser& chooser,
+// Adds the copies of the upserted ones of a partition's `rows`, which have their primaries.
+absl::Status AddCopies(const TaskContext& context, const pb::VersionManifest& base,
+                       std::optional<ReceivedQueries>& queries, uint32_t partition,
+                       ListChooser& chooser, MatrixView vectors, std::span<RowEntries> rows) {
+  if (std::ranges::count(rows, EntryOrigin::kUpserted, &RowEntries::origin) == 0) {
+    return absl::OkStatus();
+  }
+  if (!queries.has_value()) {
+    ASSIGN_OR_RETURN(queries, ReadDemandQueries(context));
+  }
+  if (!queries->subsets().empty()) {
+    return AddPricedCopies(context, base, *queries, partition, chooser, vectors, rows);
+  }
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (rows[row].origin == EntryOrigin::kRetained) continue;
+    RETURN_IF_ERROR(context.CheckCancelled());
+    ASSIGN_OR_RETURN(const auto copies, chooser.ProposeCopies(vectors.row(row)));
+    rows[row].AddEntries(copies);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ProposeEntries(const pb::VersionManifest& base,
+                            std::optional<ReceivedQueries>& queries, const Codec& codec,
+                            uint32_t partition, ListChooser& chooser,
                             ShuffleWriter& proposal_writer, TaskContext& context) {
   ASSIGN_OR_RETURN(VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
   const size_t vector_bytes = context.GetVectorFormat().payload_bytes();
@@ -46,15 +73,13 @@ absl::Status ProposeEntries(const Codec& codec, uint32_t partition, ListChooser&
     ASSIGN_OR_RETURN(rows[row], RowEntries::Decode(entries));
     if (rows[row].origin == EntryOrigin::kRetained) {
       SetRetainedUtilities(records.ids[row], rows[row].entries);
-    } else if (rows[row].origin == EntryOrigin::kGeometry) {
-      RETURN_IF_ERROR(context.CheckCancelled());
-      ASSIGN_OR_RETURN(const auto copies, chooser.ProposeCopies(routed_vectors.row(row)));
-      rows[row].AddEntries(copies);
     }
   }
   RETURN_IF_ERROR(row_writer.Flush());
-  ASSIGN_OR_RETURN(const auto groups, chooser.GetGroups(partition));
-  RETURN_IF_ERROR(AddPrimaries(partition, groups, codec.list_capacity(), routed_vectors, rows));
+  ASSIGN_OR_RETURN(const RoutedGroups* routed, chooser.GetGroups(partition));
+  RETURN_IF_ERROR(
+      AddPrimaries(partition, routed->groups, codec.list_capacity(), routed_vectors, rows));
+  RETURN_IF_ERROR(AddCopies(context, base, queries, partition, chooser, routed_vectors, rows));
   std::vector<EntryProposal> proposals;
   for (uint32_t row = 0; row < rows.size(); ++row) {
     for (const EntryProposal& entry : rows[row].entries) proposals.emplace_back(entry).row = row;
@@ -69,9 +94,11 @@ absl::Status RunProposeEntriesTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
   ASSIGN_OR_RETURN(ListChooser chooser, ListChooser::Create(context.store(), base.manifest,
                                                             GetListCacheBytes(context.spec())));
+  // Read for the first partition that has upserted rows.
+  std::optional<ReceivedQueries> queries;
   ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
   RETURN_IF_ERROR(RequestRetrainingIfFull(context.ForEachKey([&](uint32_t partition) {
-    return ProposeEntries(codec, partition, chooser, writer, context);
+    return ProposeEntries(base.manifest, queries, codec, partition, chooser, writer, context);
   }),
                                           context));
   return writer.Flush();

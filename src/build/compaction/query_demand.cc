@@ -10,7 +10,6 @@
 
 #include "index/kernels/bounded_search.h"
 #include "index/kernels/selection.h"
-#include "util/portable_math.h"
 #include "util/prefetch.h"
 
 namespace flashvec {
@@ -22,23 +21,8 @@ constexpr size_t kMaxCandidateCount = 384;
 constexpr size_t kMaxCopiesPerRow = 128;
 constexpr size_t kRowsPerBatch = 32'768;
 constexpr size_t kQueriesPerBatch = 1024;
-// The rows by which the price level is found.
-constexpr size_t kTrialRowCount = 512;
-constexpr int kTrialCount = 4;
-// In units of a list's price: the least gain of a copy that fills free room, and of one that evicts
-// another. The gain of the evicted one is unknown, and on average far above the price.
-constexpr float kMinFillingGain = 0.9F;
-constexpr float kMinEvictingGain = 2;
-
 // Of the unseen queries that a query stands for, this share does not read a list that it reads.
 constexpr float kUnmetShare = 0.12F;
-// A list's price grows by this factor with each copy beyond its share.
-constexpr float kPriceStep = 1.2F;
-
-// The room of a list varies, so it gets this many times the mean room's proposals.
-constexpr double kProposalSurplus = 1.15;
-// Keeps the prices within the range of a float.
-constexpr float kMinPriceLevel = 1e-12F;
 
 struct Demand {
   uint32_t query = 0;
@@ -87,23 +71,17 @@ void AddWeightedReads(float weight, const uint8_t* __restrict reads, float* __re
 // A greedy weighted set cover of one row's queries by the lists that they read.
 class QueryCover {
  public:
-  struct Copy {
-    uint32_t list_index = 0;
-    // The demand that it adds to that of the earlier copies.
-    float gain = 0;
-  };
-
   explicit QueryCover(const RoutedQueries& routed)
       : routed_(routed),
         gains_(routed.list_ids.size()),
         columns_(gains_.size(), kMaxCandidateCount) {}
 
-  // Adds the list whose gain most exceeds `price_level` times its price, while one does and over
+  // Adds the list whose gain most exceeds its price, while one does and over
   // `miss_rate` of the demand is left.
-  std::vector<Copy> ChooseCopies(std::vector<Demand> demands, std::span<const float> prices,
-                                 float price_level, float miss_rate) {
-    const std::span<const uint32_t> best = SelectCandidates(demands, prices, price_level);
-    std::vector<Copy> copies;
+  std::vector<uint32_t> ChooseCopies(std::vector<Demand> demands, std::span<const float> prices,
+                                     float miss_rate) {
+    const std::span<const uint32_t> best = SelectCandidates(demands, prices);
+    std::vector<uint32_t> copies;
     if (best.empty()) return copies;
     std::array<float, kMaxCandidateCount> net_costs = {};
     std::ranges::copy(selector_.smallest_scores(), net_costs.begin());
@@ -114,10 +92,9 @@ class QueryCover {
     while (remaining_weight > max_missed_weight && copies.size() < kMaxCopiesPerRow) {
       const uint32_t column = FindMinimum(net_costs);
       if (net_costs[column] >= 0) break;
-      Copy& copy = copies.emplace_back(candidates_[best[column]]);
+      copies.push_back(candidates_[best[column]]);
       for (size_t i = 0; i < demands.size(); ++i) {
         if (reads_[i][column] == 0) continue;
-        copy.gain += demands[i].weight;
         const float met_weight = (1 - kUnmetShare) * demands[i].weight;
         demands[i].weight -= met_weight;
         remaining_weight -= met_weight;
@@ -131,7 +108,7 @@ class QueryCover {
  private:
   // Returns indices into `candidates_`.
   std::span<const uint32_t> SelectCandidates(std::span<const Demand> demands,
-                                             std::span<const float> prices, float price_level) {
+                                             std::span<const float> prices) {
     size_t count = 0;
     candidates_.resize(gains_.size() + 1);
     for (const Demand& demand : demands) {
@@ -156,8 +133,7 @@ class QueryCover {
     }
     net_costs_.resize(count);
     for (size_t i = 0; i < count; ++i) {
-      net_costs_[i] =
-          price_level * prices[candidates_[i]] - std::exchange(gains_[candidates_[i]], 0);
+      net_costs_[i] = prices[candidates_[i]] - std::exchange(gains_[candidates_[i]], 0);
     }
     const size_t useful_count =
         std::ranges::count_if(net_costs_, [](float cost) { return cost < 0; });
@@ -191,68 +167,7 @@ class QueryCover {
   Selector selector_;
 };
 
-// The room of a list is worth more the more queries read it.
-std::vector<float> EstimatePrices(const RoutedQueries& routed) {
-  std::vector<float> prices(routed.list_ids.size());
-  for (const auto& query : routed.queries) {
-    for (const uint32_t list_index : query.list_indices) ++prices[list_index];
-  }
-  return prices;
-}
-
-float FindPriceLevel(QueryCover& cover, std::span<const std::vector<Demand>> demands,
-                     std::span<const float> prices, double copies_per_row) {
-  demands = demands.first(std::min(demands.size(), kTrialRowCount));
-  const auto copy_count = static_cast<size_t>(copies_per_row * static_cast<double>(demands.size()));
-  float level = 0;
-  for (int trial = 0; trial < kTrialCount; ++trial) {
-    std::vector<float> ratios;
-    for (const auto& row : demands) {
-      for (const auto [list_index, gain] : cover.ChooseCopies(
-               row, prices, (trial + 1 < kTrialCount ? 0.7F : kMinFillingGain) * level, 0)) {
-        ratios.push_back(gain / prices[list_index]);
-      }
-    }
-    if (ratios.empty()) break;
-    std::ranges::sort(ratios, std::greater<>());
-    level = ratios[std::min(copy_count, ratios.size() - 1)];
-  }
-  return level;
-}
-
 }  // namespace
-
-RowProposals ChooseCopiesByPrice(Metric metric, const RoutedQueries& routed, MatrixView rows,
-                                 double copies_per_row) {
-  std::vector<float> prices = EstimatePrices(routed);
-  // All prices fall with each row, so that that of a list with its share of the copies is constant.
-  const auto list_count = 1 + std::ranges::count_if(prices, [](float price) { return price > 0; });
-  const double decay = PortableExp2(-PortableLog2(kPriceStep) * kProposalSurplus * copies_per_row /
-                                    static_cast<double>(list_count));
-  QueryCover cover(routed);
-  RowProposals proposals;
-  float level = 0;
-  FindDemands(metric, routed, rows, [&](std::span<const std::vector<Demand>> demands) {
-    if (proposals.empty()) level = FindPriceLevel(cover, demands, prices, copies_per_row);
-    for (const std::vector<Demand>& row : demands) {
-      std::vector<EntryProposal>& copies = proposals.emplace_back();
-      level = static_cast<float>(level * decay);
-      if (level > 0 && level < kMinPriceLevel) {
-        for (float& price : prices) price *= level;
-        level = 1;
-      }
-      for (const auto [list_index, gain] :
-           cover.ChooseCopies(row, prices, kMinFillingGain * level, 0)) {
-        const float ratio =
-            gain > 0 ? kMinEvictingGain * level * prices[list_index] / gain : kMinEvictingGain;
-        prices[list_index] *= kPriceStep;
-        copies.push_back(
-            {.list = routed.list_ids[list_index], .utility = ratio <= 1 ? 2 - ratio : -ratio});
-      }
-    }
-  });
-  return proposals;
-}
 
 RowProposals ChooseCopiesByCoverage(Metric metric, const RoutedQueries& routed, MatrixView rows,
                                     float miss_rate, size_t max_copies_per_list) {
@@ -264,7 +179,7 @@ RowProposals ChooseCopiesByCoverage(Metric metric, const RoutedQueries& routed, 
   FindDemands(metric, routed, rows, [&](std::span<const std::vector<Demand>> demands) {
     for (const std::vector<Demand>& row : demands) {
       std::vector<EntryProposal>& copies = proposals.emplace_back();
-      for (const auto [list_index, gain] : cover.ChooseCopies(row, prices, 1, miss_rate)) {
+      for (const uint32_t list_index : cover.ChooseCopies(row, prices, miss_rate)) {
         copies.push_back({.list = routed.list_ids[list_index],
                           .utility = 2 + 1 / static_cast<float>(copies.size() + 1)});
         if (++copy_counts[list_index] >= max_copies_per_list) prices[list_index] = HUGE_VALF;

@@ -7,6 +7,8 @@
 
 #include "build/compaction/base_version.h"
 #include "build/compaction/compaction_tasks.h"
+#include "build/compaction/copy_prices.h"
+#include "build/compaction/entry_records.h"
 #include "build/compaction/list_chooser.h"
 #include "build/stages/pack.h"
 #include "build/stages/stage_products.h"
@@ -56,15 +58,35 @@ uint16_t LimitMembers(const Codec& codec, std::span<const EntryProposal> proposa
   return primary_count;
 }
 
+// `prices` are those of the lists of the valid `proposals`, or empty.
+void CorrectPrices(const Codec& codec, std::span<const EntryProposal> proposals,
+                   std::span<float> prices) {
+  if (prices.empty()) return;
+  std::vector<SlotDemand> demands(prices.size());
+  double row_count = 0;
+  double upserted_row_count = 0;
+  for (const EntryProposal& proposal : proposals) {
+    const bool is_retained = IsRetainedUtility(proposal.utility);
+    SlotDemand& demand = demands[proposal.list.index];
+    ++(is_retained ? demand.retained_count : demand.upserted_count);
+    row_count += proposal.is_primary ? 1 : 0;
+    upserted_row_count += proposal.is_primary && !is_retained ? 1 : 0;
+  }
+  UpdateStoredPrices(demands, codec.list_capacity(), upserted_row_count / std::max(1.0, row_count),
+                     prices);
+}
+
 // The router section of the result has only the PartitionGroups.
 absl::StatusOr<PartitionLayout> RefillLists(const BaseVersion& base, const Codec& codec,
                                             uint32_t partition, ReceivedProposals& received,
                                             ObjectStore& store) {
   ASSIGN_OR_RETURN(PartitionGroups router_groups, ReadRouterGroups(store, base, partition));
-  ASSIGN_OR_RETURN(const auto groups, ReadRoutedGroups(store, base.manifest, partition,
-                                                       router_groups.centroids.size()));
+  ASSIGN_OR_RETURN(RoutedGroups routed, ReadRoutedGroups(store, base.manifest, partition,
+                                                         router_groups.centroids.size()));
+  const std::span<const GroupBlock> groups = routed.groups;
   RETURN_IF_ERROR(ValidateProposals(codec, CountLists(groups), received));
-  PartitionLayout layout;
+  CorrectPrices(codec, received.proposals, routed.list_prices);
+  PartitionLayout layout{.list_prices = std::move(routed.list_prices)};
   layout.list_members.resize(CountLists(groups));
   for (uint32_t index = 0; index < received.proposals.size(); ++index) {
     layout.list_members[received.proposals[index].list.index].push_back(index);

@@ -1,5 +1,5 @@
-// The queries by which a compaction chooses the copies of upserted rows, each with the lists that
-// it reads. See journal/compaction.md.
+// The rows that stand in for the queries of a new topic, each with the lists that it reads. See
+// journal/compaction.md.
 #pragma once
 
 #include <cstddef>
@@ -16,19 +16,9 @@
 
 namespace flashvec {
 
-// The number of queries to route for a compaction of `base`. It is 0 if even the most would leave
-// too few for each row.
-size_t CountDemandQueries(const pb::VersionManifest& base);
-
-// Writes the BLOB_ROUTED_QUERIES of those that are the task's keys. Writes nothing if the log and
-// the sampled rows are too few.
-absl::Status RunRouteQueriesTask(TaskContext& context);
-
 // Appends a record for each of the canonical `queries`. `sample` is a uniform one of the live rows.
-// A query needs the results of its typical k, or of `demand_k` if that is larger.
 absl::Status AppendRoutedQueries(const TaskContext& context, const pb::VersionManifest& base,
-                                 MatrixView sample, MatrixView queries, std::string& records,
-                                 uint64_t demand_k = 0);
+                                 MatrixView sample, MatrixView queries, std::string& records);
 
 struct RoutedQueries {
   struct Query {

@@ -7,7 +7,6 @@
 #include "build/compaction/query_demand.h"
 #include "build/compaction/stand_in_queries.h"
 #include "build/task/shuffle.h"
-#include "index/attributes/value_groups.h"
 #include "index/clustering/partition_tree.h"
 #include "index/encoding/index_space.h"
 #include "storage/objects/version_files.h"
@@ -21,53 +20,19 @@ constexpr double kNewTopicMissShare = 0.1;
 // Of a list's capacity.
 constexpr double kNewTopicListShare = 0.5;
 
-// The copies of an upserted row are less effective than trained ones, and must evict others unless
-// deletes have freed room. It gets up to the first share more, if those are at most the second
-// share of all copies. See journal/compaction.md.
-constexpr double kMaxExtraCopyShare = 0.25;
-constexpr double kMaxEvictedCopyShare = 0.01;
-
-// The mean number of copies of a row in the routed lists.
-double CountCopiesPerRow(const pb::VersionManifest& base) {
-  double entry_count = 0;
-  for (const auto& partition : base.partitions()) {
-    entry_count += static_cast<double>(partition.entry_count());
-  }
-  const auto other_count = 1 + (base.codec().has_precise_list_encoding() ? 1 : 0) +
-                           CountValueGroups(base.codec().attributes());
-  return std::max(0.0, entry_count / static_cast<double>(base.vector_count()) -
-                           static_cast<double>(other_count));
-}
-
 // `rows` are this share of all upserted ones.
 absl::StatusOr<std::vector<RowEntries>> ChooseCopies(const TaskContext& context,
                                                      const pb::VersionManifest& base,
                                                      MatrixView rows, double share) {
-  std::vector<RowEntries> entries(rows.row_count(), {.origin = EntryOrigin::kGeometry});
-  const auto add_proposals = [&](const RowProposals& proposals) {
-    for (size_t row = 0; row < entries.size(); ++row) entries[row].AddEntries(proposals[row]);
-  };
-  ASSIGN_OR_RETURN(
-      RoutedQueries routed,
-      ReadRoutedQueries(context, base,
-                        context.blobs().Find(pb::BLOB_ROUTED_QUERIES, kStandInBlockKey)));
-  if (!routed.queries.empty()) {
-    add_proposals(ChooseCopiesByCoverage(
-        base.metric(), routed, rows,
-        static_cast<float>(kNewTopicMissShare * (1 - base.promise().target())),
-        static_cast<size_t>(kNewTopicListShare * share * base.codec().list_capacity())));
-  }
-  ASSIGN_OR_RETURN(routed, ReadRoutedQueries(
-                               context, base,
-                               context.blobs().Find(pb::BLOB_ROUTED_QUERIES, 0, kStandInBlockKey)));
-  if (!routed.queries.empty()) {
-    const double upserted_share =
-        static_cast<double>(rows.row_count()) / share / static_cast<double>(base.vector_count());
-    const double factor = 1 + std::min(kMaxExtraCopyShare, kMaxEvictedCopyShare / upserted_share);
-    add_proposals(
-        ChooseCopiesByPrice(base.metric(), routed, rows, factor * CountCopiesPerRow(base)));
-    for (RowEntries& row : entries) row.origin = EntryOrigin::kDemand;
-  }
+  std::vector<RowEntries> entries(rows.row_count(), {.origin = EntryOrigin::kUpserted});
+  ASSIGN_OR_RETURN(const RoutedQueries routed,
+                   ReadRoutedQueries(context, base, context.blobs().Find(pb::BLOB_ROUTED_QUERIES)));
+  if (routed.queries.empty()) return entries;
+  const RowProposals proposals = ChooseCopiesByCoverage(
+      base.metric(), routed, rows,
+      static_cast<float>(kNewTopicMissShare * (1 - base.promise().target())),
+      static_cast<size_t>(kNewTopicListShare * share * base.codec().list_capacity()));
+  for (size_t row = 0; row < entries.size(); ++row) entries[row].AddEntries(proposals[row]);
   return entries;
 }
 

@@ -75,6 +75,9 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
   PartitionLayout layout =
       FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model, shifts,
                 received.proposals, codec.index_space().MapRoutedRows(received.records.vectors));
+  ASSIGN_OR_RETURN(const auto state,
+                   context.ReadMessage<pb::ListState>(pb::BLOB_LIST_STATE, partition));
+  layout.list_prices.assign(state.prices().begin(), state.prices().end());
   RETURN_IF_ERROR(WritePartition(codec, partition, received, layout, context));
   AppendRecord({partition, layout.router_section}, router_sections);
   pb::PartitionSummary& vertex = *graph.add_partitions();
@@ -126,6 +129,7 @@ absl::Status WritePartition(const Codec& codec, uint32_t partition, ReceivedProp
 
   pb::GroupBlocks group_blocks;
   for (std::string& block : layout.group_blocks) group_blocks.add_blocks(std::move(block));
+  group_blocks.mutable_list_prices()->Assign(layout.list_prices.begin(), layout.list_prices.end());
   return context.WriteMessage(pb::BLOB_GROUP_BLOCKS, partition, group_blocks);
 }
 
@@ -151,6 +155,7 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
     AddBlob(codec, task);
     AddKeyedBlobs(models->blobs, pb::BLOB_MODEL, task);
     AddKeyedBlobs(price->blobs, pb::BLOB_ROUTING_SHIFTS, task);
+    AddKeyedBlobs(price->blobs, pb::BLOB_LIST_STATE, task);
     AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
     AddKeyedBlobs(spill->blobs, pb::BLOB_OWN_PROPOSALS, task);
     AddKeyedBlobs(spill->blobs, pb::BLOB_PROPOSALS, task);

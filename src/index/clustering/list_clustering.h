@@ -48,6 +48,8 @@ struct PartitionLayout {
   std::vector<std::string> group_blocks;
   // This partition's input to Router::Build.
   std::string router_section;
+  // See GroupBlocks.
+  std::vector<float> list_prices;
 };
 
 struct ClusteredPartition {

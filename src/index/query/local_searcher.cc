@@ -20,6 +20,20 @@ absl::StatusOr<LocalAnswer> LocalSearcher::Search(const ProbeModel& model, const
   return RunPlan();
 }
 
+absl::StatusOr<std::vector<ListId>> LocalSearcher::FindFirstLists(const ProbeModel& model,
+                                                                  const QuerySpec& query) {
+  std::vector<ListId> lists;
+  for (StartPlan(model, query); plan_.step() == QueryPlan::Step::kScoreGroups; plan_.Advance()) {
+    if (plan_.planner().ExceedsRankingLimit()) return lists;
+    RETURN_IF_ERROR(RunTasks(plan_.step(), plan_.tasks()));
+  }
+  for (ShardTask* task : plan_.tasks()) {
+    RETURN_IF_ERROR(SelectDeferredLists(*task));
+    lists.insert(lists.end(), task->lists.begin(), task->lists.end());
+  }
+  return lists;
+}
+
 absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(
     const ProbeModel& fixed_model, std::span<const float> query) {
   StartPlan(fixed_model, {.vector = query, .k = 1});
@@ -99,11 +113,15 @@ absl::Status LocalSearcher::RunScoreTask(ShardTask& task) {
   return absl::OkStatus();
 }
 
+absl::Status LocalSearcher::SelectDeferredLists(ShardTask& task) {
+  if (!task.threshold) return absl::OkStatus();
+  RETURN_IF_ERROR(RunScoreTask(task));
+  task.SelectLists();
+  return absl::OkStatus();
+}
+
 absl::Status LocalSearcher::RunScanTask(ResumableScan& scan, ShardTask& task) {
-  if (task.threshold) {
-    RETURN_IF_ERROR(RunScoreTask(task));
-    task.SelectLists();
-  }
+  RETURN_IF_ERROR(SelectDeferredLists(task));
   const bool is_resumable = task.attribute_columns.empty() && task.request_vectors.empty();
   if (scan.limit != task.limit || !is_resumable || scan.filter != task.filter ||
       scan.estimates_errors != task.estimates_errors ||

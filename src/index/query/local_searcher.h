@@ -53,6 +53,12 @@ class LocalSearcher {
 
   absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
 
+  // The lists of all shards that Search reads in its first batch.
+  absl::StatusOr<std::vector<ListId>> FindFirstLists(const ProbeModel& model,
+                                                     const QuerySpec& query);
+  // The groups among which the last FindFirstLists has chosen.
+  std::span<const ScoredGroup> ranked_groups() const { return plan_.planner().ranking().groups(); }
+
   // The first half of Search: the candidate lists, ascending. `fixed_model` is a result of
   // ProbeModel::CopyWithFixedCounts.
   absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& fixed_model,
@@ -94,6 +100,8 @@ class LocalSearcher {
   absl::StatusOr<LocalAnswer> RunPlan();
   absl::Status RunTasks(QueryPlan::Step step, std::span<ShardTask* const> tasks);
   absl::Status RunScoreTask(ShardTask& task);
+  // Sets the lists of a deferred shard's `task`.
+  absl::Status SelectDeferredLists(ShardTask& task);
   absl::Status RunScanTask(ResumableScan& scan, ShardTask& task);
 
   Codec codec_;

@@ -207,6 +207,18 @@ Matrix CentroidBlock::DecodeCentroids() const {
   return centroids;
 }
 
+std::vector<float> CentroidBlock::DecodeBiases(PairFunction function) const {
+  const auto stored =
+      std::span(data_).subspan(BlockLayout(size_, dimension_, is_quantized_).biases, size_);
+  std::vector<float> biases(stored.begin(), stored.end());
+  if (!is_quantized_ || function != PairFunction::kSquaredDistance) return biases;
+  const Matrix centroids = DecodeCentroids();
+  for (size_t cell = 0; cell < size_; ++cell) {
+    biases[cell] -= ComputeSquaredDistance(centroids.row(cell), {data_.data(), dimension_});
+  }
+  return biases;
+}
+
 void CentroidBlock::Score(PairFunction function, std::span<const float> query,
                           RoundedQuery& rounded, float* scores,
                           const CentroidBlock* prefetch_block) const {

@@ -58,6 +58,8 @@ class CentroidBlock {
 
   // Returns the centroids as they are stored, [size(), dimension].
   Matrix DecodeCentroids() const;
+  // Returns what Score adds to `function` of a query and each of those.
+  std::vector<float> DecodeBiases(PairFunction function) const;
 
   // Writes the score of each cell to `scores`, which has room for size() + kScorePadding values.
   // Bit-identical on every CPU model. Meanwhile loads `prefetch_block`, if not null, into the CPU

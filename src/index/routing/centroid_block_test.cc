@@ -48,6 +48,16 @@ TEST_P(CentroidBlockTest, ApproximatesExactScoresIdenticallyOnEveryTarget) {
   }
 }
 
+TEST_P(CentroidBlockTest, DecodesTheBiasesOfItsCells) {
+  for (const size_t size : {1, 20}) {
+    const CentroidBlock block(GetParam(), MakeCells(MakeAnisotropicVectors(kL2, size, 16, 1),
+                                                    /*radius=*/100, /*bias=*/3));
+    EXPECT_EQ(block.is_quantized(), size > 1);
+    EXPECT_THAT(block.DecodeBiases(GetParam()),
+                testing::AllOf(testing::SizeIs(size), testing::Each(testing::FloatNear(3, 1e-3))));
+  }
+}
+
 TEST_P(CentroidBlockTest, RoundTripsAtLargestMagnitude) {
   Matrix centroids(3, 4096);
   std::ranges::fill(centroids.row(0), kMaxComponentMagnitude);
