@@ -21,6 +21,7 @@
 #include "control/builds/sample_merging.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/request_log.h"
+#include "control/scheduling/stage_share.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/periodic_thread.h"
@@ -41,6 +42,15 @@ constexpr size_t kMaxUnfinishedBuilds = 256;
 constexpr uint32_t kAutomaticBuildPriority = 30;
 constexpr double kMaxWaitSeconds = 10;
 constexpr std::chrono::seconds kSaveTimeout(10);
+
+// No query waits for the compaction of a previous version. If the workers cannot keep up with both,
+// that one therefore takes longer, and merges more writes at a time.
+uint32_t ChooseAutomaticPriority(const pb::IndexRecord& index, const pb::BuildRecord& record) {
+  const bool is_previous = std::ranges::any_of(index.tags(), [&](const auto& entry) {
+    return entry.second.previous_version() == record.compacted_version();
+  });
+  return is_previous && !record.has_correction() ? kDefaultBuildPriority : kAutomaticBuildPriority;
+}
 
 absl::Status ValidateRequest(const v1::StartBuildRequest& request) {
   RETURN_IF_ERROR(ValidateName("index", request.index()));
@@ -325,7 +335,7 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_request_id(request.request_id());
   record.set_request_hash(HashRequest(request));
   if (record.has_correction() || record.compacted_version() != 0) {
-    request.set_priority(kAutomaticBuildPriority);
+    request.set_priority(ChooseAutomaticPriority(index, record));
   } else {
     request.set_model_tag(ResolveModelTag(index, request.model_tag()));
   }
