@@ -35,6 +35,7 @@ QUERY_METHODS = {
     "GetClusterStatus",
     "GetIndex",
     "GetSchema",
+    "FindWrite",
     "GetBuild",
     "ListBuilds",
     "ListWorkers",
