@@ -66,12 +66,17 @@ Each row adds to the one above. All models are fitted to the same recorded curve
 | The hardest strata | 503.7 | 2,362 | 2,841 | 3,657 | 0.04% | 0.43% | 0.909 | 0.39% | 0.907; 0.907 |
 | **Deferred shards, and more margin for means** | 505.1 | 2,368 | 2,900 | 3,657 | 0.04% | 0.03% | 0.909 | 0.39% | 0.907; 0.907 |
 
+The higher limit of deferred shards returns up to 10% more results, and up to 20% more on a ring of 20 shards, where it lowers the repeated
+scans from 0.36% to 0.01%. Its CPU time was not measured. Six times the share would leave 0.05% to 0.09%.
+
 Data that chose none of this, with 10,000 queries, before and after:
 
 | | Mean lists | 99% | 99.9% | Recall | Below 0.80 | Hardest 5%; 1% |
 | --- | --- | --- | --- | --- | --- | --- |
 | `rec`, 4 copies, six shards | 151.1; 148.5 | 1,024; 979 | 1,288; 1,198 | 0.918; 0.917 | 0.40%; 0.42% | 0.911, 0.912; 0.909, 0.909 |
 | `tower --norm-sigma 0.25`, 1M | 119.5; 118.4 | 278; 263 | 1,024; 442 | 0.907; 0.907 | 0; 0 | 0.912, 0.923; 0.909, 0.916 |
+| The preset, 400,000 | 58.9; 58.2 | 233; 211 | 512; 265 | 0.908; 0.908 | 0.03%; 0.03% | 0.908, 0.911; 0.906, 0.908 |
+| 400,000 items of `rec` under `l2` | 77.0; 76.7 | 147; 145 | 306; 286 | 0.909; 0.909 | 0.20%; 0.20% | 0.910, 0.917; 0.908, 0.917 |
 
 Traffic unlike the log on the index of 10M rows, as recall and lists, for 50 to 600 queries:
 
@@ -120,8 +125,11 @@ Their rows are neither cold nor short of copies. They have several interests, in
 
 ## What stands in the way
 
-The hardest 1% need 2,000 to 2,700 lists at k = 3,000, and get 0.907. At a fixed count, all queries would gain 0.010 to 0.013 of recall from exact
+The hardest 1% need 2,000 to 2,700 lists at k = 3,000, and get 0.907. At a fixed count, the mean would gain 0.010 to 0.013 of recall from exact
 distances, 0.005 to 0.006 from skipping no shard, and 0.003 to 0.004 from scoring all groups. Each of these costs flash, tasks or routing in return.
 The probe model and the order of the lists have about 2% left each.
+
+Skipping more may save CPU time on [a ring of 20 shards](list-copies.md). With the model unchanged, 15% of the groups' weight instead of 10% gives 2.85 tasks
+instead of 3.32, but lowers the recall by 0.003, and by 0.006 for the hardest twentieth. That would cost about 2% of the bytes and 5% of the limit. It was neither calibrated nor timed.
 
 **Tests.** `ListPlannerTest`, `ShardTaskTest`, `PooledQueriesTest`, `RecallRequirementsTest`.
