@@ -25,6 +25,20 @@ A tag that is not served [continues the space of its latest build](bugs/reused-t
 Two versions that no build has compared can have one id and different spaces. `publish` refuses that on an index with
 writes.
 
+## A space without a version
+
+After a failed or cancelled first build, only the upserts show the model of a tag.
+
+| Option for the next build | Result |
+| --- | --- |
+| Keep the space | [Serves the vectors of another model](bugs/abandoned-build-passes-upserts.md) |
+| Always begin a new one | Every repeated build needs all upserts since its export again |
+| Keep it for the same input path | A path is reused for the next export, of any model |
+| **Keep it if it has no upserts, or if they resemble the export** | Chosen. A moved row proves no other model, but an unmoved one is evidence of the same |
+
+An upsert resembles the export if the nearest of about 1,024 sampled rows has its id. At least half of every prefix of the compared upserts must, so that
+a writer that changed its model is detected. Inserts cannot be compared.
+
 ## Which rows a version lacks
 
 The publication reads the log since the export. A writer sends the upserts of a row for two tags in either order, so
@@ -43,4 +57,6 @@ gives an estimate.
 
 - A surplus upsert for the new tag hides one later upsert for only the old tag.
 - Upserts between the check and the switch are not counted, nor are those while both tags are served.
-- A [rollback](bugs/rollback-loses-upserts.md) counts only vectors, and only those since the served version's export.
+- A [rollback](bugs/rollback-loses-upserts.md) counts only the upserts since the served version's export.
+- Upserts during the build of an unpublished tag with versions have the stored space, even if the build finds another one. The stored version then
+  has them. A fix needs a provisional space that the build later joins to the stored one, and so two space ids in a manifest.

@@ -264,6 +264,98 @@ def test_deleted_tag_counts_its_earlier_upserts_and_keeps_those_of_a_cancelled_b
     assert_vectors(client, "deleted", WRITTEN_IDS, vectors, model_tag="v2")
 
 
+def abandon_first_build(cluster, stop_worker, index, outcome):
+    """Serves the tag v1. The tag v2 has no version, and model 2's upserts of WRITTEN_IDS.
+
+    Unless `outcome` is "failed", build 2 waits for the worker, and the caller cancels it.
+    """
+    build_export(cluster, index, IDS, embed(1, IDS), model_tag="v1")
+    options = {"model_tag": "v2", "as_of_revision": 0}
+    if outcome == "failed":
+        build = build_export(
+            cluster, index, IDS, embed(2, IDS), expected_rows=5, check=False, **options
+        )
+        assert build.returncode != 0
+    else:
+        stop_worker()
+        build_export(cluster, index, IDS, embed(2, IDS), detach=True, **options)
+    client = cluster.connect()
+    for model in (1, 2):
+        vectors = embed(model, WRITTEN_IDS, edition=1)
+        client.upsert(index, WRITTEN_IDS, vectors, model_tag=f"v{model}")
+    return client
+
+
+@pytest.mark.parametrize("outcome", ["failed", "cancelled"])
+def test_build_does_not_serve_the_upserts_for_an_abandoned_build_of_another_model(
+    cluster, stop_worker, outcome
+):
+    client = abandon_first_build(cluster, stop_worker, outcome, outcome)
+    # Most upserts are of the new model, but not the first ones.
+    for model in (1, 3):
+        client.upsert(outcome, IDS[:100], embed(model, IDS[:100]), model_tag=f"v{min(model, 2)}")
+    if outcome == "cancelled":
+        cluster.run("cancel", outcome, 2)
+        cluster.start()
+    options = {"model_tag": "v2", "as_of_revision": 0, "check": False}
+    assert "lacks 140 rows" in build_export(cluster, outcome, IDS, embed(3, IDS), **options).stderr
+    ids = np.concatenate([IDS[:100], WRITTEN_IDS])
+    client.upsert(outcome, ids, embed(3, ids, edition=1), model_tag="v2")
+    cluster.run("publish", outcome, 3)
+    assert_vectors(client, outcome, ids, embed(3, ids, edition=1), model_tag="v2")
+
+
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_replay_does_not_serve_the_upserts_for_an_abandoned_build_from_before_the_export(
+    cluster, stop_worker, has_later_write
+):
+    index = f"replayed{has_later_write:d}"
+    client = abandon_first_build(cluster, stop_worker, index, "failed")
+    revision = client.get_revision(index)
+    if has_later_write:
+        client.delete(index, [0])
+    build_export(cluster, index, IDS, embed(3, IDS), model_tag="v2", as_of_revision=revision)
+    build_export(cluster, index, IDS, embed(3, IDS), model_tag="v2")
+    assert_vectors(client, index, IDS[1:], embed(3, IDS[1:]), model_tag="v2")
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+def test_repeated_build_keeps_the_upserts_for_its_failed_attempt(cluster, stop_worker, metric):
+    index = f"repeated_{metric}"
+    client = abandon_first_build(cluster, stop_worker, index, "failed")
+    options = {"model_tag": "v2", "as_of_revision": 0, "metric": metric}
+    build_export(cluster, index, IDS, embed(2, IDS), **options)
+    assert client.get(index, WRITTEN_IDS, model_tag="v2", timeout=60).found.all()
+
+
+def test_tag_without_a_version_can_be_deleted(cluster, stop_worker):
+    client = abandon_first_build(cluster, stop_worker, "reset", "failed")
+    options = {"model_tag": "v2", "delete_versions": True}
+    cluster.run("unpublish", "reset", **options)
+    with pytest.raises(flashvec.FailedPreconditionError, match='not serve model_tag "v2"'):
+        client.upsert("reset", [7], embed(2, [7]), model_tag="v2")
+    assert "NOT_FOUND" in cluster.run_failing("unpublish", "reset", **options)
+
+
+@pytest.mark.xfail(
+    reason="upserts during a build have the space of the stored version",
+    raises=AssertionError,
+    strict=True,
+)
+def test_stored_version_does_not_serve_the_upserts_during_the_build_of_a_later_model(
+    cluster, stop_worker
+):
+    client = build_unpublished_tag(cluster, "during", delete_versions=False)
+    stop_worker()
+    options = {"model_tag": "v2", "as_of_revision": client.get_revision("during"), "detach": True}
+    build_export(cluster, "during", IDS, embed(3, IDS), no_publish=True, **options)
+    client.upsert("during", [7], embed(3, [7]), model_tag="v2")
+    cluster.start()
+    cluster.run("attach", "during", 3)
+    cluster.run("publish", "during", 2, allow_missing_upserts=True)
+    assert_vectors(client, "during", [7], embed(2, [7]), model_tag="v2")
+
+
 def test_added_attribute_is_writable_during_its_build_and_not_erased(cluster, stop_worker):
     vectors = embed(1, IDS)
     build_export(cluster, "colors", IDS, vectors, {"price": IDS})

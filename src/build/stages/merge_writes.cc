@@ -71,7 +71,7 @@ absl::Status WriteLiveRows(const VectorBatch& rows, uint32_t bucket, ShuffleWrit
 // Adds those of the input's `rows` that ChooseSpaceId compares.
 absl::Status SampleExportRows(const TaskContext& context, const VectorBatch& rows,
                               const WriteOverlay& overlay, ShuffleWriter& sample) {
-  if (!context.spec().has_space_manifest()) return absl::OkStatus();
+  if (!ComparesExportSpace(context.spec())) return absl::OkStatus();
   for (size_t row = 0; row < rows.ids.size(); ++row) {
     const uint64_t id = rows.ids[row];
     if (!IsInRowSample(id, context.layout().vector_count())) continue;

@@ -197,7 +197,7 @@ absl::Status RunPinTask(TaskContext& context) {
   pb::BuildLayout& layout = *context.summary().mutable_layout();
   bool pins_merged_rows = context.input().has_snapshot();
   ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinRows(context, pins_merged_rows, layout));
-  ASSIGN_OR_RETURN(const uint64_t space_id, ChooseSpaceId(context, snapshot.vector_count()));
+  ASSIGN_OR_RETURN(const uint64_t space_id, ChooseSpaceId(context, snapshot));
   if (pins_merged_rows && space_id != context.layout().space_id()) {
     pins_merged_rows = false;
     layout.Clear();

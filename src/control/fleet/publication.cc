@@ -896,8 +896,11 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
   }
   for (const uint64_t version : versions) index.mutable_versions()->erase(version);
   // These entries can outlive the UnpublishedTag, and must not pass their space id to a new build.
+  bool has_build = false;
   for (pb::BuildLogEntry& build : *index.mutable_build_log()) {
-    if (build.model_tag() == model_tag) build.clear_model_tag();
+    if (!build.has_model_tag() || build.model_tag() != model_tag) continue;
+    has_build |= build.version() > index.last_dropped_version();
+    build.clear_model_tag();
   }
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.clear_last_served_version();
@@ -905,7 +908,7 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
   v1::ReleaseRequest release;
   release.set_model_tag(model_tag);
   ReleaseHold(index, release);
-  if (!versions.empty()) return absl::OkStatus();
+  if (!versions.empty() || has_build) return absl::OkStatus();
   return absl::NotFoundError(absl::StrFormat("index \"%s\" has no version with model_tag \"%s\"",
                                              index.name(), model_tag));
 }
