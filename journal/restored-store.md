@@ -26,6 +26,8 @@ a record, and never has more than four, because it deletes any surplus before it
 makes at least five. They count as a backup if one lists a deleted version whose manifest is present again. A marker for each collected
 version would need one more upload, and has to expire.
 
+The leader's own three records may list versions that await the collection, so [the others are tried first](bugs/restore-revives-dropped-successor.md).
+
 Nothing shows a copy in progress. Until its catalog objects arrive, its objects look like the late output of a worker, and a copy can pause for
 longer than any delay of the collection. `test_backup_that_is_being_copied_under_a_running_leader_is_kept` is expected to fail.
 

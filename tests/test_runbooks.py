@@ -250,6 +250,38 @@ def test_backup_that_is_copied_over_the_store_is_kept_until_it_is_adopted(
     wait_until(lambda: cluster.run("status", check=False).returncode == 0)
 
 
+@pytest.mark.parametrize("is_restored_twice", [False, True])
+def test_copied_backup_is_preferred_to_a_dropped_index_that_is_not_collected_yet(
+    start_cluster, is_restored_twice
+):
+    index = start_index(start_cluster, {"controller.garbage_collection_interval_s": 3600})
+    cluster = index.cluster
+    back_up_store(cluster)
+    cluster.run("drop", "items")
+    successor = SmallIndex(cluster)
+    successor.delete_row(7)
+    successor.upsert_rows([600])
+    processes = ["controller0", "worker0"]
+    if is_restored_twice:
+        restart_processes(cluster, processes, lambda: copy_backup_over_store(cluster))
+        assert "drop it and restore" in run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    # A copy of the objects stands for a collection that has not run since the drop.
+    builds_directory = cluster.directory / "store" / "builds"
+    cluster.pause("controller0")
+    shutil.copytree(builds_directory, cluster.directory / "uncollected")
+    cluster.resume("controller0")
+    cluster.run("drop", "items")
+
+    def restore_store():
+        shutil.copytree(cluster.directory / "uncollected", builds_directory, dirs_exist_ok=True)
+        copy_backup_over_store(cluster)
+
+    restart_processes(cluster, processes, restore_store)
+    assert "was dropped after the backup" in run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    cluster.run("publish", "items", 1)
+    index.check_rows(index.delete_row(2))
+
+
 def test_restore_of_only_the_catalog_objects_needs_no_step(start_cluster):
     index = start_index(start_cluster)
     cluster = index.cluster

@@ -402,7 +402,8 @@ absl::StatusOr<LogRange> LogLeader::ReadRange(const std::string& index) {
 }
 
 absl::StatusOr<v1::RepairLogResponse> LogLeader::RepairLog(const std::string& index,
-                                                           const pb::IndexRecord* backup) {
+                                                           const pb::IndexRecord* backup,
+                                                           bool may_have_successor) {
   ASSIGN_OR_RETURN(const uint64_t term, catalog_->GetTerm());
   v1::RepairLogResponse response;
   response.set_revision(catalog_->GetIndexRecord(index)->min_revision());
@@ -419,6 +420,9 @@ absl::StatusOr<v1::RepairLogResponse> LogLeader::RepairLog(const std::string& in
     if (needed_revision < marker_revision) {
       RETURN_IF_ERROR(log->writer->AdvanceRevision(log->writer->head_revision() + 1));
       PublishHead(*log);
+      if (may_have_successor) {
+        RETURN_IF_ERROR(DiscardSegmentsAfterDrop(log->stored, needed_revision));
+      }
     }
   }
   writer_lock.unlock();

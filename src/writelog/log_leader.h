@@ -90,9 +90,11 @@ class LogLeader {
   // may become a base revision. `index` has writes. Blocks.
   absl::StatusOr<LogRange> ReadRange(const std::string& index);
   // See AdminService. Unless it is null, `backup` is the record in a store that is being adopted,
-  // whose versions also need their writes. Blocks.
+  // whose versions also need their writes. With `may_have_successor`, the log may also have the
+  // writes of a later index with the same name. Blocks.
   absl::StatusOr<v1::RepairLogResponse> RepairLog(const std::string& index,
-                                                  const pb::IndexRecord* backup);
+                                                  const pb::IndexRecord* backup,
+                                                  bool may_have_successor = false);
   // One message for each log that refuses writes because it has lost objects.
   std::vector<std::string> ListLossErrors();
   // Writes the heads to etcd at once, for the next leader. Blocks.

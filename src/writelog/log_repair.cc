@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 
 #include <absl/strings/str_cat.h>
 #include <absl/time/clock.h>
@@ -43,6 +44,28 @@ absl::Status RestoreStart(const StoredLog& log, uint64_t revision) {
   if (start_revision.ok() && *start_revision <= revision) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto objects, log.ListSegments(revision, 1));
   return log.ResetStart(objects.empty() ? revision : objects.front().previous_revision);
+}
+
+absl::StatusOr<bool> HasSegmentEndingAt(const StoredLog& log, uint64_t revision) {
+  ASSIGN_OR_RETURN(const auto objects, log.ListSegments(revision - 1, 1));
+  if (objects.empty()) return false;
+  const absl::StatusOr<Segment> segment = log.ReadObject(objects.front());
+  if (!absl::IsDataLoss(segment.status())) RETURN_IF_ERROR(segment.status());
+  return segment.ok() && segment->end.revision == revision;
+}
+
+// Empties the segments after `revision`, except the newest.
+absl::Status TruncateSegmentsAfter(const StoredLog& log, uint64_t revision) {
+  ASSIGN_OR_RETURN(auto objects, log.ListSegments(UINT64_MAX, 1));
+  while (!objects.empty() && objects.back().previous_revision > revision) {
+    ASSIGN_OR_RETURN(objects,
+                     log.ListSegments(objects.back().previous_revision - 1, kScanBatchSize));
+    for (const SegmentObject& object : objects) {
+      if (object.previous_revision < revision) break;
+      RETURN_IF_ERROR(log.ReplaceSegment(object.previous_revision, ""));
+    }
+  }
+  return absl::OkStatus();
 }
 
 // Visits a log from its head to its start.
@@ -143,6 +166,16 @@ absl::Status ContinueLog(const StoredLog& log, const LogEnd& end, uint64_t term)
   const uint64_t revision = end.range.head_revision;
   const uint64_t next_revision = std::max<uint64_t>(absl::ToUnixMicros(absl::Now()), revision + 1);
   return RetryIfExtended(log.CreateSegment(revision, EncodeGap(revision, next_revision, term)));
+}
+
+absl::Status DiscardSegmentsAfterDrop(const StoredLog& log, uint64_t first_revision) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> start_revisions, log.ListStartRevisions());
+  for (const uint64_t revision : std::views::reverse(start_revisions)) {
+    if (revision <= first_revision) continue;
+    ASSIGN_OR_RETURN(const bool is_continuous, HasSegmentEndingAt(log, revision));
+    if (!is_continuous) return TruncateSegmentsAfter(log, revision);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<FilledGaps> FillGaps(const StoredLog& log, uint64_t first_revision, uint64_t term) {

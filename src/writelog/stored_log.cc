@@ -69,6 +69,14 @@ absl::StatusOr<uint64_t> StoredLog::FindStartRevision() const {
   return marker.previous_revision;
 }
 
+absl::StatusOr<std::vector<uint64_t>> StoredLog::ListStartRevisions() const {
+  ASSIGN_OR_RETURN(const auto markers, ListObjects(kMarkers, UINT64_MAX, kDeletionBatchSize));
+  std::vector<uint64_t> revisions;
+  revisions.reserve(markers.size());
+  for (const SegmentObject& marker : markers) revisions.push_back(marker.previous_revision);
+  return revisions;
+}
+
 absl::Status StoredLog::CreateLossError(std::string_view predicate) const {
   return absl::DataLossError(
       absl::StrCat("the write log of index ", index_, " ", predicate,

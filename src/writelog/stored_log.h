@@ -49,6 +49,8 @@ class StoredLog {
   absl::StatusOr<Segment> ReadStartMarker() const;
   // Also succeeds if the marker is damaged.
   absl::StatusOr<uint64_t> FindStartRevision() const;
+  // Those of all start markers, descending.
+  absl::StatusOr<std::vector<uint64_t>> ListStartRevisions() const;
 
   // Up to `max_count` of the segments whose previous revision is at most `revision`, newest first.
   absl::StatusOr<std::vector<SegmentObject>> ListSegments(uint64_t revision,

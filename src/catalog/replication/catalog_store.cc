@@ -1,5 +1,6 @@
 #include "catalog/replication/catalog_store.h"
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -139,17 +140,16 @@ absl::StatusOr<std::optional<pb::IndexRecord>> FindReplacingBackup(ObjectStore& 
   return lacks_version ? std::optional(stored) : std::nullopt;
 }
 
-// For a store in which deleted `objects` of `index` have reappeared. They are a backup if a deleted
-// version has too. Prefers the newest record whose manifests and denylist are all present.
-absl::StatusOr<std::optional<pb::IndexRecord>> FindAddedBackup(
-    ObjectStore& store, const std::vector<ObjectInfo>& objects, const pb::IndexRecord& index) {
+using IndexRecords = std::vector<std::shared_ptr<pb::IndexRecord>>;
+
+// Returns one of `records`, which are newest first, with a version that `store` has and `index`
+// lacks. Prefers the newest whose manifests and denylist are all present.
+absl::StatusOr<std::optional<pb::IndexRecord>> FindRecordWithGarbage(ObjectStore& store,
+                                                                     const IndexRecords& records,
+                                                                     const pb::IndexRecord& index) {
   std::optional<pb::IndexRecord> backup;
-  for (const ObjectInfo& object : std::views::reverse(objects)) {
-    if (ParseObjectVersion(object) >= GetStoredVersion(index)) continue;
-    StoredCatalog catalog;
-    ASSIGN_OR_RETURN(const auto stored,
-                     ReadNewerRecord<pb::IndexRecord>(store, object.key, index.name(), catalog));
-    if (stored == nullptr) continue;
+  for (const auto& stored : records) {
+    if (GetRecordVersion(*stored) >= GetStoredVersion(index)) continue;
     ASSIGN_OR_RETURN(const bool has_garbage,
                      HasOwnVersion(store, *stored, index, /*is_present=*/true));
     if (!has_garbage) continue;
@@ -163,6 +163,34 @@ absl::StatusOr<std::optional<pb::IndexRecord>> FindAddedBackup(
     if (!backup) backup = *stored;
   }
   return backup;
+}
+
+// For a store in which deleted `objects` of `index` have reappeared. They are a backup if a deleted
+// version has too. The newest objects are the leader's own, and may list versions that await the
+// garbage collection, so they are the last choice.
+absl::StatusOr<std::optional<pb::IndexRecord>> FindAddedBackup(
+    ObjectStore& store, const std::vector<ObjectInfo>& objects, const pb::IndexRecord& index) {
+  IndexRecords records;
+  for (const ObjectInfo& object : std::views::reverse(objects)) {
+    StoredCatalog catalog;
+    ASSIGN_OR_RETURN(auto stored,
+                     ReadNewerRecord<pb::IndexRecord>(store, object.key, index.name(), catalog));
+    if (stored != nullptr) records.push_back(std::move(stored));
+  }
+  if (records.size() > kMaxObjectCount) {
+    // A recent backup shares objects with the leader.
+    const size_t own_count = std::min(kKeptObjectCount, records.size() - kKeptObjectCount);
+    IndexRecords added_records;
+    for (const auto& stored : records | std::views::drop(own_count)) {
+      // Only the objects after the first kMaxObjectCount are certain to be from the backup.
+      if (stored->last_dropped_version() <= records[kMaxObjectCount]->last_dropped_version()) {
+        added_records.push_back(stored);
+      }
+    }
+    ASSIGN_OR_RETURN(auto backup, FindRecordWithGarbage(store, added_records, index));
+    if (backup) return backup;
+  }
+  return FindRecordWithGarbage(store, records, index);
 }
 
 // FindRestoredBackup for the listed `objects` of `index`, which are read only if all are too old or

@@ -116,14 +116,15 @@ class AdminService final : public v1::AdminService::Service {
 
   grpc::Status AdoptStore(grpc::ServerContext* context, const v1::AdoptStoreRequest* request,
                           v1::AdoptStoreResponse* response) override {
-    return HandleCommand(*context, drop_calls_, *request, *response,
-                         [&](FleetManager& fleet) -> absl::StatusOr<v1::AdoptStoreResponse> {
-                           RETURN_IF_ERROR(CheckNodesFollowRepairs(fleet));
-                           ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
-                           return fleet.AdoptStore([&](const pb::IndexRecord& backup) {
-                             return logs->RepairLog(backup.name(), &backup);
-                           });
-                         });
+    return HandleCommand(
+        *context, drop_calls_, *request, *response,
+        [&](FleetManager& fleet) -> absl::StatusOr<v1::AdoptStoreResponse> {
+          RETURN_IF_ERROR(CheckNodesFollowRepairs(fleet));
+          ASSIGN_OR_RETURN(const std::shared_ptr<LogLeader> logs, logs_.Get());
+          return fleet.AdoptStore([&](const pb::IndexRecord& backup, bool may_have_successor) {
+            return logs->RepairLog(backup.name(), &backup, may_have_successor);
+          });
+        });
   }
 
   grpc::Status UpdateDenylist(grpc::ServerContext* context,

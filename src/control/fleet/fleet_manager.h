@@ -63,8 +63,8 @@ struct DenylistRevision {
 // It owns the etcd keys under "serving/" and "load/", and the objects under "catalog/".
 class FleetManager {
  public:
-  using LogRepair =
-      absl::FunctionRef<absl::StatusOr<v1::RepairLogResponse>(const pb::IndexRecord& backup)>;
+  using LogRepair = absl::FunctionRef<absl::StatusOr<v1::RepairLogResponse>(
+      const pb::IndexRecord& backup, bool may_have_successor)>;
 
   // Does no I/O. The references must outlive the result.
   static std::shared_ptr<FleetManager> Start(const FleetOptions& options, EtcdClient& etcd,

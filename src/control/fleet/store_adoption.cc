@@ -233,6 +233,17 @@ absl::Status WaitForReplacements(CatalogEditor& editor, const pb::IndexRecord& i
   return absl::OkStatus();
 }
 
+// Whether `backup` will undo a drop, and was copied over a store that has a later state of `index`.
+absl::StatusOr<bool> MayHaveSuccessorWrites(ObjectStore& store, const pb::IndexRecord& backup,
+                                            const pb::IndexRecord& index) {
+  if (backup.last_dropped_version() == index.last_dropped_version()) return false;
+  ASSIGN_OR_RETURN(const auto intact_versions, ListIntactVersions(store, backup, index));
+  ASSIGN_OR_RETURN(StoredCatalog stored, ReadStoredCatalog(store));
+  return NeedsDropUndone(index, intact_versions) &&
+         stored.records.indexes[index.name()]->last_dropped_version() >
+             backup.last_dropped_version();
+}
+
 absl::Status RepairLogs(CatalogEditor& editor, ObjectStore& store,
                         FleetManager::LogRepair repair_log, v1::AdoptStoreResponse& response) {
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
@@ -245,7 +256,8 @@ absl::Status RepairLogs(CatalogEditor& editor, ObjectStore& store,
           "instead, drop it and restore the backup again.",
           name));
     }
-    ASSIGN_OR_RETURN(const v1::RepairLogResponse repair, repair_log(backup));
+    ASSIGN_OR_RETURN(const bool may_have_successor, MayHaveSuccessorWrites(store, backup, *index));
+    ASSIGN_OR_RETURN(const v1::RepairLogResponse repair, repair_log(backup, may_have_successor));
     for (const v1::RevisionRange& range : repair.lost_ranges()) {
       response.add_changes(absl::StrFormat("Index %s has lost the writes of revisions %d to %d.",
                                            name, range.first_revision(), range.last_revision()));
@@ -389,6 +401,8 @@ absl::StatusOr<v1::AdoptStoreResponse> AdoptStore(CatalogLeader& leader, ObjectS
     }
   }
   RETURN_IF_ERROR(leader.StoreIndexes().status());
+  // Until then, another restore would not be detected.
+  for (const IndexEntry& index : adopted_indexes) leader.RecordStoredVersions(*index);
   absl::Status status;
   for (const IndexEntry& index : adopted_indexes) {
     status.Update(WaitForReplacements(editor, *index));
