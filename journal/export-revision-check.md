@@ -38,6 +38,12 @@ fewer than 1 of n builds, at any rate.
 | Every id since the served export | By arithmetic, a day of 10 million written ids takes hours of lookups in S3 |
 | **All ids of the last writes: 1,024, 8,192 and then 65,536, until 256 rows are evidence** | Chosen. Ids with the same page share a read |
 
+| Writes before the served export | Outcome |
+| --- | --- |
+| Ignored | Used at first. [An older file with the served revision](bugs/export-older-than-served.md) was published |
+| Compared like later ones | A write that the source has undone refuses every build until the log is trimmed |
+| **Compared if the later ones are too few, and only if the served version has them** | Chosen. An undone write refuses at most one export |
+
 ## Where
 
 | Option | Outcome |
@@ -48,6 +54,6 @@ fewer than 1 of n builds, at any rate.
 ## Limits
 
 The check misses lost updates and replacements whose earlier values no stored version has, lost writes that are a minority of every suffix or
-no more than the source usually undoes, and those before the last 65,536 ids or 1 GiB. It compares nothing if the log or the served manifest is damaged, because a build
+no more than the source usually undoes, those before the last 65,536 ids or 1 GiB, and trimmed ones. It compares nothing if the log or the served manifest is damaged, because a build
 from an export is the repair. A source that resets a written value to its earlier one each day needs the option each day,
 and one that undoes only its last writes needs it on that day.

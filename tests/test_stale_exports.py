@@ -210,3 +210,31 @@ def test_stale_export_of_an_index_that_serves_nothing_is_refused(cluster, delete
     options["as_of_revision"] = source.client.delete(source.index, range(5))
     cluster.run("unpublish", source.index, delete_versions=delete_versions)
     assert "lacks 5 of 5" in cluster.run_failing("build", source.index, **options)
+
+
+@pytest.mark.parametrize("method", ["insert_row", "upsert_row", "update_row", "delete_row"])
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_export_that_is_older_than_the_served_one_is_refused(cluster, method, has_later_write):
+    source = Source(cluster, f"older_{method}{has_later_write:d}")
+    old_rows = dict(source.rows)
+    for row in range(10):
+        getattr(source, method)(row)
+    cluster.run("build", source.index, **source.export_rows())
+    if has_later_write:
+        # The old export has this value by coincidence.
+        source.update_row(20)
+        source.client.update(source.index, [20], {"price": [10]})
+    source.rows = old_rows
+    error = cluster.run_failing("build", source.index, **source.export_rows())
+    assert "lacks 10 of" in error
+
+
+def test_writes_that_the_served_export_lacks_refuse_no_later_export(cluster):
+    source = Source(cluster, "accepted")
+    for row in range(10):
+        source.insert_row(row)
+        del source.rows[ROW_COUNT + row]
+    cluster.run("build", "accepted", allow_stale_export=True, **source.export_rows())
+    cluster.run("build", "accepted", **source.export_rows())
+    source.update_row(0)
+    cluster.run("build", "accepted", **source.export_rows())

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 
 #include "build/space/space_change.h"
@@ -372,12 +373,14 @@ bool IsExcessSignificant(int excess, int64_t missing_count, int64_t present_coun
                    excess) <= kMaxFalseRefusalProbability);
 }
 
-// Returns an empty string unless an earlier revision explains significantly more exported rows.
+bool IsMissing(const Evidence& evidence) { return evidence.is_last && evidence.change > 0; }
+
+// Returns an empty string unless an earlier revision explains significantly more exported rows. The
+// source is known to have undone `undone_count` further writes.
 std::string DescribeMissingWrites(const pb::VersionManifest& manifest,
-                                  std::span<const Evidence> evidence) {
-  const auto is_missing = [](const Evidence& each) { return each.is_last && each.change > 0; };
-  const int64_t total_missing_count = std::ranges::count_if(evidence, is_missing);
-  const int64_t total_count = std::ranges::count_if(evidence, &Evidence::is_last);
+                                  std::span<const Evidence> evidence, int64_t undone_count) {
+  const int64_t total_missing_count = undone_count + std::ranges::count_if(evidence, IsMissing);
+  const int64_t total_count = undone_count + std::ranges::count_if(evidence, &Evidence::is_last);
   std::string description;
   int compared_count = 0;
   int missing_count = 0;
@@ -387,7 +390,7 @@ std::string DescribeMissingWrites(const pb::VersionManifest& manifest,
   for (size_t index = 0; index < evidence.size(); ++index) {
     const Evidence& each = evidence[index];
     if (each.is_last) ++compared_count;
-    if (is_missing(each) && ++missing_count == 1) missing_id = each.id;
+    if (IsMissing(each) && ++missing_count == 1) missing_id = each.id;
     excess += each.change;
     const bool ends_call =
         index + 1 == evidence.size() || evidence[index + 1].revision != each.revision;
@@ -407,34 +410,81 @@ std::string DescribeMissingWrites(const pb::VersionManifest& manifest,
   return description;
 }
 
+// The last writes that an export should include, and what its rows show about them.
+struct WriteSample {
+  WrittenIds written;
+  std::vector<Evidence> evidence;
+
+  bool IsSufficient() const {
+    return std::cmp_greater_equal(std::ranges::count_if(evidence, &Evidence::is_last),
+                                  kSufficientRowCount);
+  }
+};
+
+// Considers only the writes after `min_revision`.
+absl::StatusOr<WriteSample> SampleWrites(ObjectStore& store, const pb::VersionManifest& manifest,
+                                         std::span<const pb::VersionRecord* const> earlier_versions,
+                                         uint64_t min_revision) {
+  WriteSample sample{.written = {.after_revision = min_revision}};
+  if (manifest.export_revision() <= min_revision) return sample;
+  for (size_t scale = 1; scale <= kMaxScale; scale *= kGrowthFactor) {
+    ASSIGN_OR_RETURN(sample.written, ListWrittenIds(store, manifest, min_revision, scale));
+    ASSIGN_OR_RETURN(sample.evidence, CollectEvidence(store, manifest, earlier_versions,
+                                                      sample.written, min_revision));
+    if (sample.written.after_revision == min_revision || sample.IsSufficient()) break;
+  }
+  return sample;
+}
+
+// DescribeMissingWrites for a sample that extends into the export of `served`. A write that this
+// lacks too was undone by the source, and has been accepted as such.
+absl::StatusOr<std::string> DescribeMissingServedWrites(
+    ObjectStore& store, const pb::VersionManifest& manifest, const pb::VersionManifest& served,
+    std::span<const pb::VersionRecord* const> earlier_versions, uint64_t min_revision) {
+  ASSIGN_OR_RETURN(WriteSample sample,
+                   SampleWrites(store, manifest, earlier_versions, min_revision));
+  WrittenIds& written = sample.written;
+  written.ids.clear();
+  for (const Evidence& each : sample.evidence) {
+    if (IsMissing(each) && each.revision <= served.export_revision()) {
+      written.ids.push_back(each.id);
+    }
+  }
+  if (written.ids.empty()) return "";
+  ASSIGN_OR_RETURN(const std::vector<Evidence> served_evidence,
+                   CollectEvidence(store, served, earlier_versions, written, min_revision));
+  absl::flat_hash_set<uint64_t> undone_ids;
+  for (const Evidence& each : served_evidence) {
+    if (IsMissing(each)) undone_ids.insert(each.id);
+  }
+  std::erase_if(sample.evidence,
+                [&](const Evidence& each) { return undone_ids.contains(each.id); });
+  return DescribeMissingWrites(manifest, sample.evidence, std::ssize(undone_ids));
+}
+
 // `reference` may be null.
 absl::Status CompareExport(ObjectStore& store, const pb::IndexRecord& index,
                            const pb::VersionRecord& candidate, const pb::VersionRecord* reference,
                            absl::Status& refusal) {
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(candidate)));
-  ASSIGN_OR_RETURN(uint64_t min_revision, StoredLog(store, index.name()).FindStartRevision());
-  min_revision = std::max(min_revision, index.trimmed_revision());
+  ASSIGN_OR_RETURN(uint64_t log_revision, StoredLog(store, index.name()).FindStartRevision());
+  log_revision = std::max(log_revision, index.trimmed_revision());
+  pb::VersionManifest served;
   std::vector<const pb::VersionRecord*> earlier_versions;
   if (reference != nullptr) {
-    // Since that export, its source may have undone any write that it had.
-    ASSIGN_OR_RETURN(const auto served_manifest, ReadManifest(store, GetManifestRef(*reference)));
-    min_revision = std::max(min_revision, served_manifest.export_revision());
+    ASSIGN_OR_RETURN(served, ReadManifest(store, GetManifestRef(*reference)));
     earlier_versions = ListEarlierVersions(index, *reference, candidate);
   }
-  if (manifest.export_revision() <= min_revision) return absl::OkStatus();
-  std::vector<Evidence> evidence;
-  for (size_t scale = 1; scale <= kMaxScale; scale *= kGrowthFactor) {
-    ASSIGN_OR_RETURN(const WrittenIds written,
-                     ListWrittenIds(store, manifest, min_revision, scale));
-    ASSIGN_OR_RETURN(evidence,
-                     CollectEvidence(store, manifest, earlier_versions, written, min_revision));
-    if (written.after_revision == min_revision ||
-        std::cmp_greater_equal(std::ranges::count_if(evidence, &Evidence::is_last),
-                               kSufficientRowCount)) {
-      break;
-    }
+  const uint64_t min_revision = std::max(log_revision, served.export_revision());
+  ASSIGN_OR_RETURN(const WriteSample sample,
+                   SampleWrites(store, manifest, earlier_versions, min_revision));
+  std::string description = DescribeMissingWrites(manifest, sample.evidence, /*undone_count=*/0);
+  // The writes since the served export are too few to show that this one is not older.
+  if (description.empty() && min_revision > log_revision && !sample.IsSufficient() &&
+      sample.written.after_revision == min_revision) {
+    ASSIGN_OR_RETURN(description, DescribeMissingServedWrites(store, manifest, served,
+                                                              earlier_versions, log_revision));
   }
-  const std::string description = DescribeMissingWrites(manifest, evidence);
   if (description.empty()) return absl::OkStatus();
   refusal = absl::FailedPreconditionError(absl::StrFormat(
       "the export of version %d lacks %s, although --as-of-revision is %d; build it with the "
