@@ -83,6 +83,33 @@ def test_rollback_across_a_space_change_needs_no_option_without_upserts(cluster)
     cluster.run("rollback", "deletes")
 
 
+def build_version_without_stock(cluster, index):
+    """Returns a client. Only version 1, the rollback version, has the attribute `stock`."""
+    build_export(cluster, index, IDS, VECTORS, {"price": IDS, "stock": IDS})
+    client = cluster.connect()
+    # This upsert could have set `stock`, and is not counted.
+    revision = client.upsert(index, [1], VECTORS[1:2], {"price": [1]})
+    options = {"allow_schema_change": True, "as_of_revision": revision}
+    build_export(cluster, index, IDS, VECTORS, {"price": IDS}, **options)
+    return client
+
+
+def test_rollback_counts_the_upserts_without_an_attribute_that_it_restores(cluster):
+    client = build_version_without_stock(cluster, "restored")
+    client.upsert("restored", [7, 8], VECTORS[7:9], {"price": [1, 1]})
+    assert "lacks 2 rows, such as id 7," in cluster.run_failing("rollback", "restored")
+    cluster.run("rollback", "restored", allow_missing_upserts=True)
+    client.update("restored", [7, 8], {"stock": [3, 4]}, timeout=60)
+    assert client.get("restored", [7, 8], timeout=60).attributes["stock"].tolist() == [3, 4]
+
+
+def test_rollback_that_restores_an_attribute_needs_no_option_without_upserts(cluster):
+    client = build_version_without_stock(cluster, "updated")
+    client.update("updated", [7], {"price": [1]})
+    cluster.run("rollback", "updated")
+    assert client.get("updated", [7], timeout=60).attributes["stock"].tolist() == [7]
+
+
 def test_new_export_of_the_served_tag_leaves_a_pair_of_upserts_complete(cluster):
     build_export(cluster, "pairs", IDS, VECTORS, model_tag="v1")
     build_export(cluster, "pairs", IDS, embed(2, IDS), model_tag="v2", no_publish=True)

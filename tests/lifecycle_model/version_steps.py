@@ -26,13 +26,13 @@ def record_publication(scenario, version):
     scenario.model.replace_roles(version.tag, serving=version, standby=standby)
 
 
-def is_uncountable_space_change(model, version, refusal):
-    """Whether the log may lack upserts that only the served version's space has received."""
+def is_uncountable_change(model, version, refusal):
+    """Whether the log may lack upserts for another space, or without an attribute of `version`."""
     served = model.get_version(version.tag)
     return (
         "trimmed writes" in refusal
         and served is not None
-        and served.space != version.space
+        and (served.space != version.space or bool(version.schema.keys() - served.schema.keys()))
         and served.export_revision < max(model.trimmed_revision, model.expired_revision)
     )
 
@@ -49,7 +49,7 @@ def check_refusal(scenario, version, refusal):
         version.find_missing_upserts(log)
         or version.has_incomplete_upserts(log)
         or version.has_invalid_values(log)
-        or is_uncountable_space_change(scenario.model, version, refusal)
+        or is_uncountable_change(scenario.model, version, refusal)
     ), f"version {version.number} has every upsert: {refusal}"
     return "allow_missing_upserts"
 
@@ -155,10 +155,13 @@ def roll_back(scenario):
             lost_upserts = standby.find_missing_upserts(later_writes).values()
             assert not any(map(served.receives_vectors, lost_upserts)), "the rollback lost upserts"
         except flashvec.FailedPreconditionError as error:
-            assert served.space != standby.space, error
+            restored_names = standby.schema.keys() - served.schema.keys()
+            assert served.space != standby.space or restored_names, error
             scenario.log_message(f"refused: {error}")
-            assert is_uncountable_space_change(model, standby, str(error)) or any(
-                write.operation == "upsert" and write.tag == tag and write.space != standby.space
+            assert is_uncountable_change(model, standby, str(error)) or any(
+                write.operation == "upsert"
+                and write.tag == tag
+                and (write.space != standby.space or restored_names - write.attributes.keys())
                 for write in model.log
                 if write.revision > served.export_revision
             ), error

@@ -433,7 +433,8 @@ class EtcdFleetManager final : public FleetManager {
   }
 
  private:
-  // Reads the store only if the two versions of a written index may have other vectors.
+  // Reads the store only if the two versions of a written index may have other vectors or
+  // attributes.
   absl::Status CheckRollback(const v1::RollbackRequest& request, const Catalog& catalog) {
     ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
     pb::IndexRecord result = *index;
@@ -445,7 +446,7 @@ class EtcdFleetManager final : public FleetManager {
       const uint64_t served_version = tag.current_version();
       const uint64_t version = FindCurrentVersion(result, model_tag);
       if (version == served_version ||
-          HasVectorsOf(index->versions().at(version), index->versions().at(served_version))) {
+          HasUpsertsOf(index->versions().at(version), index->versions().at(served_version))) {
         continue;
       }
       const absl::Status status = store_calls_.CallWithTimeout(
@@ -454,10 +455,10 @@ class EtcdFleetManager final : public FleetManager {
           });
       if (status.ok()) continue;
       return absl::FailedPreconditionError(absl::StrFormat(
-          "version %d cannot hold all upserts of the served version %d, whose embedding space or "
-          "metric differs%s: %s; nothing was changed. Pass --allow-missing-upserts, and then "
-          "upsert "
-          "those rows again",
+          "version %d cannot hold all upserts of the served version %d, which has another "
+          "embedding "
+          "space or metric, or lacks one of its attributes%s: %s; nothing was changed. Pass "
+          "--allow-missing-upserts, and then upsert those rows again",
           version, served_version,
           absl::IsFailedPrecondition(status) ? "" : ", and they cannot be counted",
           status.message()));

@@ -223,6 +223,13 @@ absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::s
   return "";
 }
 
+// Whether `record` can hold the vector of every upsert that reaches `served`.
+bool HasVectorsOf(const pb::VersionRecord& record, const pb::VersionRecord& served) {
+  // A zero vector has no cosine.
+  return SharesUpserts(record, served) &&
+         (record.summary().metric() != kCosine || served.summary().metric() == kCosine);
+}
+
 bool AddsAttribute(const pb::VersionRecord& record, const pb::VersionRecord& served) {
   return std::ranges::any_of(record.summary().attributes(), [&](const auto& attribute) {
     return std::ranges::count(served.summary().attributes(), attribute.name(),
@@ -281,6 +288,21 @@ uint32_t FindUnvalidatedAttributes(const pb::IndexRecord& index, const WriteSche
   return mask;
 }
 
+// Returns the scope of the writes since the export of `record`, which has `manifest`.
+Scope CreateScope(const pb::IndexRecord& index, const pb::VersionRecord& record,
+                  const pb::VersionManifest& manifest, bool has_every_vector) {
+  const uint64_t export_revision = GetExportRevision(manifest);
+  const auto input = index.versions().find(GetInputVersion(record));
+  Scope scope{.schema = GetWriteSchema(manifest),
+              .revision = std::max(export_revision, index.trimmed_revision()),
+              .merged_revision = input != index.versions().end()
+                                     ? input->second.summary().base_revision()
+                                     : export_revision};
+  scope.vector_revision = has_every_vector ? scope.merged_revision : export_revision;
+  scope.unvalidated_mask = FindUnvalidatedAttributes(index, scope.schema);
+  return scope;
+}
+
 std::string DescribeTrimmedWrites(uint64_t revision) {
   return absl::StrFormat(
       "may lack upserted rows or values, which cannot be counted without the trimmed writes after "
@@ -296,24 +318,16 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
   const uint64_t served_version = FindCurrentVersion(index, model_tag);
   const pb::VersionRecord* served =
       served_version != 0 ? &index.versions().at(served_version) : nullptr;
+  if (served != nullptr && HasUpsertsOf(record, *served)) return "";
   const bool has_every_vector = served != nullptr && HasVectorsOf(record, *served);
-  if (has_every_vector && !AddsAttribute(record, *served)) return "";
 
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
-  const uint64_t export_revision = GetExportRevision(manifest);
-  const auto input = index.versions().find(GetInputVersion(record));
-  Scope scope{.schema = GetWriteSchema(manifest),
-              .revision = std::max(export_revision, index.trimmed_revision()),
-              .merged_revision = input != index.versions().end()
-                                     ? input->second.summary().base_revision()
-                                     : export_revision};
-  scope.vector_revision = has_every_vector ? scope.merged_revision : export_revision;
-  scope.unvalidated_mask = FindUnvalidatedAttributes(index, scope.schema);
+  Scope scope = CreateScope(index, record, manifest, has_every_vector);
   uint64_t needed_revision = scope.vector_revision;
   if (needed_revision < index.trimmed_revision() && WasServed(index, model_tag, version)) {
     // It has the upserts from before its replacement.
     needed_revision = index.trimmed_revision();
-    if (served != nullptr && !has_every_vector) {
+    if (served != nullptr) {
       ASSIGN_OR_RETURN(needed_revision, ReadExportRevision(store, *served));
     }
   }
@@ -335,32 +349,30 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
 }
 
 // Returns the problem, or an empty string.
-absl::StatusOr<std::string> DescribeMissingVectors(ObjectStore& store, const pb::IndexRecord& index,
-                                                   const pb::VersionRecord& record,
-                                                   const pb::VersionRecord& served) {
+absl::StatusOr<std::string> DescribeRolledBackUpserts(ObjectStore& store,
+                                                      const pb::IndexRecord& index,
+                                                      const pb::VersionRecord& record,
+                                                      const pb::VersionRecord& served) {
   ASSIGN_OR_RETURN(const uint64_t revision, ReadExportRevision(store, served));
   if (revision < index.trimmed_revision()) return DescribeTrimmedWrites(revision);
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
-  Scope scope{.schema = GetWriteSchema(manifest),
-              .revision = std::max(revision, GetExportRevision(manifest)),
-              .pairing_timeout = Duration::zero()};
-  scope.schema.attributes.clear();
+  Scope scope = CreateScope(index, record, manifest, HasVectorsOf(record, served));
+  scope.revision = std::max(scope.revision, revision);
+  scope.pairing_timeout = Duration::zero();
   return DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids());
 }
 
 }  // namespace
 
-bool HasVectorsOf(const pb::VersionRecord& record, const pb::VersionRecord& served) {
-  // A zero vector has no cosine.
-  return SharesUpserts(record, served) &&
-         (record.summary().metric() != kCosine || served.summary().metric() == kCosine);
+bool HasUpsertsOf(const pb::VersionRecord& record, const pb::VersionRecord& served) {
+  return HasVectorsOf(record, served) && !AddsAttribute(record, served);
 }
 
 absl::Status CheckRollbackHasUpserts(ObjectStore& store, const pb::IndexRecord& index,
                                      uint64_t version, uint64_t served_version) {
   ASSIGN_OR_RETURN(const std::string problem,
-                   DescribeMissingVectors(store, index, index.versions().at(version),
-                                          index.versions().at(served_version)));
+                   DescribeRolledBackUpserts(store, index, index.versions().at(version),
+                                             index.versions().at(served_version)));
   if (problem.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat("version %d %s", version, problem));
 }

@@ -19,8 +19,8 @@ inline bool SharesUpserts(const pb::VersionRecord& left, const pb::VersionRecord
          left.space_id() == right.space_id();
 }
 
-// Whether `record` can hold the vector of every upsert that reaches `served`.
-bool HasVectorsOf(const pb::VersionRecord& record, const pb::VersionRecord& served);
+// Whether every upsert that reaches `served` can set the vector and all attributes of `record`.
+bool HasUpsertsOf(const pb::VersionRecord& record, const pb::VersionRecord& served);
 
 // Sets `refusal` if `version` lacks such rows, or if the log can no longer show that it has them.
 // Reads the log only if `version` has a new tag, space or attribute, or begins to use cosine. Waits
@@ -28,8 +28,9 @@ bool HasVectorsOf(const pb::VersionRecord& record, const pb::VersionRecord& serv
 absl::Status CheckMissingUpserts(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
                                  absl::Status& refusal);
 
-// Returns FAILED_PRECONDITION if `version` lacks, or may lack, vectors that were upserted since the
-// export of `served_version`, which has the same tag. Does not wait.
+// Returns FAILED_PRECONDITION if `version` lacks, or may lack, vectors or attribute values of the
+// rows that were upserted since the export of `served_version`, which has the same tag. Does not
+// wait.
 absl::Status CheckRollbackHasUpserts(ObjectStore& store, const pb::IndexRecord& index,
                                      uint64_t version, uint64_t served_version);
 
