@@ -128,6 +128,25 @@ def test_later_command_ends_a_publication_that_waits_for_its_compaction(start_in
     assert publication.returncode == 1
 
 
+def test_compaction_whose_version_is_deleted_is_cancelled(start_index):
+    index = start_index({**SMALL_BUDGET, "node.write_memory_mb": 8})
+    cluster = index.cluster
+    index.build_version(no_publish=True, **index.export_rows())
+    cluster.kill("worker0")
+    replace_all_rows(index, CALLS_PER_BUDGET * 3 // 4)
+    publication = cluster.spawn("publish", "items", 2)
+    compaction = wait_for_compaction_of(index, 2)
+    publication.kill()
+    publication.communicate()
+    cluster.run("unpublish", "items", delete_versions=True)
+    # The next leader starts the compaction again, and finds that its version is gone.
+    cluster.kill("controller0")
+    cluster.start()
+    cluster.run("attach", "items", compaction, check=False)
+    states = {build["version"]: build["state"] for build in list_builds(index)}
+    assert states[compaction] == "cancelled"
+
+
 def test_commands_find_a_build_whose_version_has_expired(start_index):
     index = start_index({"controller.stored_versions": 1})
     cluster = index.cluster

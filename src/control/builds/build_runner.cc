@@ -42,6 +42,14 @@ absl::Status AddInheritedOptions(const pb::BuildRecord& record, const absl::Stat
       error.message()));
 }
 
+// Whether `record` is a compaction of a version that has been deleted. The compactor cancels such a
+// build, unless the build notices first.
+bool IsObsoleteCompaction(const BuildContext& context, const pb::BuildRecord& record) {
+  if (GetBuildKind(record) != BuildKind::kCompaction) return false;
+  const auto index = context.fleet.ReadIndexRecord(record.info().index());
+  return index.ok() && !index->versions().contains(record.compacted_version());
+}
+
 }  // namespace
 
 BuildRunner::BuildRunner(const BuildContext& context, StoredBuild build,
@@ -63,7 +71,7 @@ void BuildRunner::RunBuild() {
   const absl::Status status = AdvanceToFinalState();
   if (status.ok() || term_stop_.stop_requested() || build_.has_lost_ownership()) return;
   const bool is_cancelled =
-      status == CreateBuildCancelledError() ||
+      status == CreateBuildCancelledError() || IsObsoleteCompaction(context_, initial_record_) ||
       (work_stop_.stop_requested() && build_.info().state() != v1::BUILD_STATE_PUBLISHING);
   RetryWhileUnavailable(term_stop_.get_token(), [&] {
     return context_.fleet.RecordBuildFailure(build_.info().index(), build_.info().version(),
