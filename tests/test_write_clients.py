@@ -259,6 +259,21 @@ def test_continuation_is_refused_if_a_skipped_value_has_changed(cluster, tmp_pat
     assert "do not match" in cluster.run_failing("upsert", index, **options)
 
 
+@pytest.mark.parametrize("command", ["delete", "upsert"])
+def test_continuation_is_refused_after_a_drop(cluster, tmp_path, command):
+    index, path = f"dropped_{command}", tmp_path / "rows.parquet"
+    pq.write_table(pa.table({"id": range(200), "embedding": list(draw_vectors(200))}), path)
+    np.save(tmp_path / "ids.npy", np.arange(200))
+    options = {"ids": tmp_path / "ids.npy"} if command == "delete" else {"input": path}
+    cluster.build(index, path, k_range="1:1")
+    checksum = cluster.run_json(command, index, **options)["written_rows_checksum"]
+    options |= {"skip_rows": 200, "skipped_rows_checksum": checksum}
+    cluster.run(command, index, **options)
+    cluster.run("drop", index)
+    cluster.build(index, path, k_range="1:1")
+    assert "do not match" in cluster.run_failing(command, index, **options)
+
+
 def test_command_names_the_rows_with_an_unknown_outcome(cluster, index):
     cluster.pause("controller0")
     error = cluster.run_failing("delete", index, 0, 1, timeout_ms=1000, request_id="call-1")

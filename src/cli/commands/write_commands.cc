@@ -96,6 +96,10 @@ uint64_t AddToChecksum(const VectorBatch& rows, uint64_t checksum) {
   return checksum;
 }
 
+std::chrono::microseconds GetCallTimeout(const WriteArguments& arguments) {
+  return std::chrono::microseconds(static_cast<int64_t>(arguments.timeout_ms * 1e3));
+}
+
 std::string FormatChecksum(uint64_t checksum) { return absl::StrFormat("%016x", checksum); }
 
 // The options with which a command continues after the written rows.
@@ -105,12 +109,31 @@ std::string FormatSkipOptions(const WriteProgress& progress) {
   return absl::StrCat(options, " --skipped-rows-checksum ", FormatChecksum(progress.checksum));
 }
 
-// Returns the checksum of the skipped rows, or an error if an earlier command wrote other ones.
-absl::StatusOr<uint64_t> SkipRows(WriteOperation operation, const WriteArguments& arguments,
-                                  const RowSource& source) {
+// Returns IndexInfo.last_dropped_version. A command that skips no row proceeds with 0 after an
+// error, which can only cause the refusal of its continuation.
+absl::StatusOr<uint64_t> ReadLastDroppedVersion(const ClusterConnection& cluster,
+                                                const WriteArguments& arguments) {
+  if (cluster.config().controller_addresses.empty()) return 0;
+  v1::GetIndexRequest request;
+  request.set_index(arguments.index);
+  LeaderCallOptions options;
+  options.request_timeout = std::min<Duration>(options.request_timeout, GetCallTimeout(arguments));
+  options.retry_timeout = std::min<Duration>(options.retry_timeout, GetCallTimeout(arguments));
+  const auto index = cluster.Call(&v1::AdminService::Stub::GetIndex, request, options);
+  if (index.ok()) return index->last_dropped_version();
+  if (arguments.skipped_row_count == 0) return 0;
+  return index.status();
+}
+
+// Returns the checksum of the skipped rows, or an error if an earlier command wrote other ones, or
+// wrote them to an index that has since been dropped.
+absl::StatusOr<uint64_t> SkipRows(const ClusterConnection& cluster, WriteOperation operation,
+                                  const WriteArguments& arguments, const RowSource& source) {
   uint64_t checksum = HashBytes(absl::StrCat(arguments.index, "/", arguments.model_tag, "/",
                                              absl::StrJoin(source.attribute_names, ",")),
                                 static_cast<uint64_t>(operation));
+  ASSIGN_OR_RETURN(const uint64_t dropped_version, ReadLastDroppedVersion(cluster, arguments));
+  checksum = CombineHashes(checksum, dropped_version);
   const uint64_t row_count = arguments.skipped_row_count;
   if (row_count == 0) return checksum;
   if (arguments.skipped_rows_checksum.empty()) {
@@ -126,18 +149,18 @@ absl::StatusOr<uint64_t> SkipRows(WriteOperation operation, const WriteArguments
   if (FormatChecksum(checksum) == arguments.skipped_rows_checksum) return checksum;
   return absl::InvalidArgumentError(absl::StrFormat(
       "the first %d rows do not match --skipped-rows-checksum %s, so the interrupted command had "
-      "other files, columns or arguments; repeat it from the first row, with a new request id",
+      "other files, columns or arguments, or the index was dropped since; repeat it from the first "
+      "row, with a new request id",
       row_count, arguments.skipped_rows_checksum));
 }
 
 PendingCall StartCall(Client& client, WriteOperation operation, const WriteArguments& arguments,
                       const RowSource& source, uint64_t first_row, const VectorBatch& rows) {
   const std::string request_id = FormatCallRequestId(arguments.request_id, first_row);
-  const WriteBatch batch{
-      .index = arguments.index,
-      .model_tag = arguments.model_tag,
-      .request_id = request_id,
-      .timeout = std::chrono::microseconds(static_cast<int64_t>(arguments.timeout_ms * 1e3))};
+  const WriteBatch batch{.index = arguments.index,
+                         .model_tag = arguments.model_tag,
+                         .request_id = request_id,
+                         .timeout = GetCallTimeout(arguments)};
   const auto promise = std::make_shared<std::promise<WriteResult>>();
   PendingCall call{{first_row, first_row + rows.ids.size()}, promise->get_future()};
   SendRows(client, operation, batch, source.attribute_names, rows,
@@ -236,7 +259,7 @@ absl::StatusOr<CommandResult> WriteRows(const ClusterConnection& cluster, WriteO
         absl::StrFormat("--request-id exceeds %d bytes", kMaxRequestIdBytes));
   }
   if (arguments.request_id.empty()) arguments.request_id = GenerateRequestId();
-  ASSIGN_OR_RETURN(const uint64_t checksum, SkipRows(operation, arguments, source));
+  ASSIGN_OR_RETURN(const uint64_t checksum, SkipRows(cluster, operation, arguments, source));
   ASSIGN_OR_RETURN(const auto client, CreateWriteClient(cluster));
   InstallInterruptHandler();
   const WriteProgress progress = SendCalls(*client, operation, arguments, source, checksum);
