@@ -221,6 +221,19 @@ def test_bytes_that_are_not_utf8_can_be_written_back(cluster, tmp_path, interfac
     assert read_attributes(cluster, [0], interface) == read_attributes(cluster, [1], interface)
 
 
+def test_parquet_output_has_a_binary_column_for_bytes_that_are_not_utf8(cluster, tmp_path):
+    digests, names = [b"ab", b"\xff\x01"], ["a", "\u00e9"]
+    columns = {"digest": pa.array(digests), "name": pa.array(names)}
+    cluster.run("build", "binary", **write_export(tmp_path / "a.parquet", **columns))
+    np.save(tmp_path / "queries.npy", VECTORS[:2])
+    options = {"queries": tmp_path / "queries.npy", "k": 1, "timeout_ms": 60_000}
+    output_path = tmp_path / "results.parquet"
+    cluster.run("search", "binary", return_attributes="digest,name", output=output_path, **options)
+    assert pq.read_table(output_path)["attributes"].to_pylist() == [
+        {"digest": [digest], "name": [name]} for digest, name in zip(digests, names, strict=True)
+    ]
+
+
 def test_json_has_the_same_strings_as_python_for_bytes_that_are_not_utf8(cluster, tmp_path):
     digests = [b"\xff\x01", b'"\xc3\xa9\xc3', b"\xed\xb2\x80", "\ufffd".encode()]
     cluster.run("build", "bytes", **write_export(tmp_path / "a.parquet", digest=pa.array(digests)))

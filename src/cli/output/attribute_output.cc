@@ -6,6 +6,7 @@
 
 #include <absl/functional/overload.h>
 #include <absl/time/time.h>
+#include <arrow/array.h>
 #include <arrow/builder.h>
 #include <nlohmann/json.hpp>
 
@@ -48,6 +49,12 @@ arrow::Status AppendValue(const std::optional<AttributeValue>& value,
                           arrow::ArrayBuilder& builder) {
   if (!value) return builder.AppendNull();
   return std::visit([&builder](const auto& typed) { return AppendValue(typed, builder); }, *value);
+}
+
+// `type` is that of strings, or of nested lists of them.
+std::shared_ptr<arrow::DataType> ConvertToBinaryType(const arrow::DataType& type) {
+  if (type.id() != arrow::Type::LIST) return arrow::binary();
+  return arrow::list(ConvertToBinaryType(*type.field(0)->type()));
 }
 
 }  // namespace
@@ -104,6 +111,16 @@ arrow::Status AppendAttributes(std::span<const AttributeArray> attributes,
     ARROW_RETURN_NOT_OK(AppendValue(attribute.values, *builder.child(index++)));
   }
   return arrow::Status::OK();
+}
+
+std::shared_ptr<arrow::DataType> ChooseStoredType(const arrow::StructArray& attributes) {
+  arrow::FieldVector fields = attributes.type()->fields();
+  for (int index = 0; index < attributes.num_fields(); ++index) {
+    // The builder's arrays can be invalid only through their strings.
+    if (attributes.field(index)->ValidateFull().ok()) continue;
+    fields[index] = fields[index]->WithType(ConvertToBinaryType(*fields[index]->type()));
+  }
+  return arrow::struct_(fields);
 }
 
 }  // namespace flashvec

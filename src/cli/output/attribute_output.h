@@ -25,4 +25,8 @@ std::shared_ptr<arrow::DataType> GetArrowType(
 arrow::Status AppendAttributes(std::span<const AttributeArray> attributes,
                                arrow::ArrayBuilder& builder);
 
+// Returns the type of `attributes`, a result of that builder, with binary instead of the strings of
+// each attribute that has bytes which are not UTF-8.
+std::shared_ptr<arrow::DataType> ChooseStoredType(const arrow::StructArray& attributes);
+
 }  // namespace flashvec

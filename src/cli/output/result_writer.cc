@@ -243,6 +243,19 @@ class ParquetWriter final : public ResultWriter {
     return arrow::Status::OK();
   }
 
+  // The first row group fixes which attributes are binary.
+  arrow::Result<std::shared_ptr<arrow::Array>> FinishAttributes() {
+    ARROW_ASSIGN_OR_RAISE(auto attributes, attributes_->Finish());
+    if (writer_ == nullptr) {
+      attribute_type_ = ChooseStoredType(static_cast<const arrow::StructArray&>(*attributes));
+    }
+    ARROW_ASSIGN_OR_RAISE(attributes, attributes->View(attribute_type_));
+    if (attributes->ValidateFull().ok()) return attributes;
+    return arrow::Status::Invalid(
+        "an attribute has bytes that are not UTF-8, but its Parquet column began with strings; "
+        "repeat the command with an --output that ends in .jsonl");
+  }
+
   arrow::Status WriteRowGroup() {
     buffered_value_count_ = 0;
     ARROW_ASSIGN_OR_RAISE(auto batch, rows_->Flush());
@@ -252,7 +265,7 @@ class ParquetWriter final : public ResultWriter {
       ARROW_ASSIGN_OR_RAISE(batch, batch->SetColumn(kIds, field, ids));
     }
     if (attributes_ != nullptr) {
-      ARROW_ASSIGN_OR_RAISE(const auto attributes, attributes_->Finish());
+      ARROW_ASSIGN_OR_RAISE(const auto attributes, FinishAttributes());
       ARROW_ASSIGN_OR_RAISE(batch,
                             batch->AddColumn(batch->num_columns(), "attributes", attributes));
     }
@@ -269,6 +282,8 @@ class ParquetWriter final : public ResultWriter {
   const ResultFields fields_;
   std::unique_ptr<arrow::RecordBatchBuilder> rows_;
   std::unique_ptr<arrow::ArrayBuilder> attributes_;
+  // In the file; see ChooseStoredType.
+  std::shared_ptr<arrow::DataType> attribute_type_;
   std::shared_ptr<arrow::io::FileOutputStream> file_;
   std::unique_ptr<parquet::arrow::FileWriter> writer_;
   size_t buffered_value_count_ = 0;
