@@ -30,6 +30,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Predicting each query's list count](probe-model.md)
 - [Giving every stratum the target](equal-recall.md)
 - [What a better prediction could save](policy-search.md)
+- [Which queries need their lists](outlier-margins.md)
 - [Recall behind excluded and denied ids](exclusions.md)
 - [Queries that estimate their own misses](plan-scan-estimate.md)
 - [Ties, and the queries that float32 cannot rank](distance-ties.md)
@@ -62,6 +63,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Searching upserted rows](written-rows.md)
 - [Updating an attribute without its vector](attribute-updates.md)
 - [When and how to compact](compaction.md)
+- [The copies of upserted rows](compaction-copies.md)
 - [Compacting a version before it is loaded](catch-up-compaction.md)
 - [Queries beside sustained writes](write-turnover.md)
 
@@ -85,6 +87,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Overlapping shards](shard-overlap.md)
 - [The shard routing table](home-table.md)
 - [Dividing drive space between replicas and overlap](shard-scheme.md)
+- [Copies, replicas and overlap from the size of a query](list-copies.md)
 - [Nodes per query on trained embeddings](shard-fan-out.md)
 - [One drive quota for each index](drive-quota.md)
 - [Popular regions across nodes](hot-spots.md)
@@ -115,6 +118,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Detecting nodes that are alive but cannot answer](failure-detection.md)
 - [One dispatcher and one admission queue](dispatcher.md)
 - [Missed deadlines near saturation](goodput.md)
+- [Dividing large scans](divided-scans.md)
 - [Containing the overload of one index](index-isolation.md)
 
 ## The catalog
