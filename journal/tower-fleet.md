@@ -188,3 +188,79 @@ The exponent is 0.13 to 0.23 up to 30M, so the growth is a step and not a curve.
 | **The same, and a tenth of the asked partitions** | **216 / 375**, with the same loss in the first groups as at 100M | [The training of the routing diverged](bugs/routing-training-diverges.md) |
 
 The levels above the partitions were not examined. With 24 copies instead of 8, 10M needs 93 / 197, so more space gains little.
+
+## After the changes
+
+The same machines, an hour later and without the second set. The build is 7aa4ee7c, which has "build: send the training queries only when their routes change", with "clustering: train a list's routing only on its partition's queries".
+Its lists take 37.4 GB, as before. `check-ids` found each id once in both builds.
+
+| At k = 1,000 / 3,000 | e8b30535 | After |
+| --- | --- | --- |
+| The gate's MB | 2.43 / 4.71 | **1.26 / 3.13** |
+| Recall of 4,000 unseen queries | 0.910 / 0.908 | 0.907 / 0.907 |
+| Their share below 0.80 | 0.1% / 0% | 0.05% / 0% |
+| Served MB; CPU ms; lists, mean and p99 | 3.6; 3.5; 441, 1,500 | 2.2; 2.5; 257, 1,020 |
+| Answered/s with a timeout of 100 ms | 8,560 | 12,380, with a node down |
+| The limit of the nodes' cores | 11,500 | 15,500 |
+
+### The build
+
+It took **1,590 s** instead of 1,862, with 137 faults, against a limit of 484 s. Only these stages changed by more than 20 s:
+
+| Stage | Limit, s | Half; 90%; last host, s | The last before | Cores: user; kernel; steal; idle | Network GB |
+| --- | --- | --- | --- | --- | --- |
+| `price` x 13 | 20 | 50; 59; 78 | 152 | 33%; 24%; 10%; 33% | 148 |
+| `shuffle` x 22 | 9 | 58; 78; 107 | 258 | 12%; 28%; 10%; 51% | 294 |
+| `trial` x 12 | 181 | 346; 391; 555 | 582 | 46%; 23%; 11%; 20% | 1,165 |
+| `measure` x 4 | 96 | 307; 321; 334 | 356 | 30%; 31%; 14%; 24% | 769 |
+| **All** | **484** | **1,066; 1,196; 1,589** | 1,861 | 41%; 25%; 11%; 24% | 3,301 |
+
+Not resending the queries gains the 225 s of the first two rows. The build is 3.3 times its limit, and these stand in the way. None was tried.
+
+1. **Long tails, 393 s.** 164 s are in `trial`, whose hottest task reads 1.6 GB on average and keeps a sample of it; the owners could sample instead. 63 s are `pin`. A task that measures all queries would have to be divided.
+2. **The store and the tunnels take a quarter of the cores,** and the hosts another ninth. `trial` moves 97 GB each time, because a query goes to every partition with one of its results.
+3. **`measure` is bound by requests:** 21 million reads in the first build, about 1,500 for each query of its largest round.
+
+### Queries
+
+One node was down. The generators were the three or four of eight that missed least in a control, but the steal moved among the VMs from minute to minute. *Old* is e8b30535 with the timers and its own lists, *new* is dec6878d.
+
+| 6,100 queries/s for 60 s, in order | Missed | By generator | Mean ms | Steal: nodes' mean; generators |
+| --- | --- | --- | --- | --- |
+| Old | 18.0% | 20%, 16%, 17%, 18% | 12.5 | 12%; 6% to 15% |
+| New | 10.6% | 8.9%, 16%, 7.2% | 9.5 | 12%; 8% to 14% |
+| Control, 30 s | 2.0% | 2.1%, 4.0%, 0% | 3.8 | 5%; 5% to 13% |
+| New, with a second node killed at about second 30 | 22.4% | 13%, 35%, 19% | 10.3 | 14%; 12% to 21% |
+| Old | 14.2% | 9.4%, 23%, 10% | 11.9 | 10%; 4% to 10% |
+| New | 26.1% | 20%, 47%, 12% | 10.6 | 14%; 11% to 31% |
+
+**The goal is missed:** neither the service level nor the control's share held. The kill is invisible in the noise: seconds 28 to 33 had 397 to 1,024 misses each, and others up to 2,715.
+At 3,000 queries/s two quiet generators missed 1.7% and 1.9%, and a stalled one 33%. An earlier series of four trials is void: one generator failed to start, and the others then ran different trials at once.
+
+| Mean ms in the first new run | Latency | Generator | Network | Queue | Routing | Read calls, other queries | Drives | Scans | Other nodes | Lists |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Typical | 8.72 | 0.24 | 3.83 | 0.22 | 0.43 | 2.33 | 1.11 | 0.54 | 0.01 | 240 |
+| Slowest 1% of the answers | 21.26 | 3.19 | 10.64 | 0.43 | 0.58 | 3.70 | 2.08 | 0.61 | 0.01 | 303 |
+
+The median node's core was 29% user, 23% kernel, 7% steal and 41% idle, and its disk 53% busy. The worst lost 44% to steal.
+
+**What stands in the way.** A timeout of 100 ms shows the queries that would have missed. Two generators with under 2% steal then had means of 7.7 and 8.2 ms, and 2.4% and 2.5% of their answers took over 20 ms:
+
+| Lists | Under 250 | To 500 | To 1,000 | More |
+| --- | --- | --- | --- | --- |
+| Share of the queries | 61% | 31% | 6.6% | 1.3% |
+| Median ms | 5.4 | 7.9 | 11.5 | 19.0 |
+| Over 20 ms | 1.2% | 2.2% | 5.9% | 43% |
+
+Even the smallest queries miss twelve times the allowed share, on nodes that lose 8% of their time to steal and up to 35%. The largest are another quarter of the misses: on a virtual disk they take 19 ms.
+Only hosts without steal can tell how much of the rest is the system's own.
+
+**The new serving code is probably worse on this network.** Both programs served the new lists in trials of 12 s, in the order new, new, old, old, new:
+
+| | Missed with a timeout of 20 ms | CPU ms per offered query | Nodes' steal | Over 20 ms with a timeout of 100 |
+| --- | --- | --- | --- | --- |
+| Old program | 11.9%, 5.8% | 2.9, 2.7 | 14%, 11% | 8.9%, 10.9% |
+| New program | 30.8%, 17.7%, 19.1% | 3.2, 3.1, 3.4 | 20%, 16%, 15% | 7.2%, 6.9%, 13.2% |
+
+The steal was higher in the new program's trials, and may explain some of it. But on average only the new one misses more with the short timeout than with the long one, and it then makes 6% more reads for each MB and refuses about five times as many queries after routing.
+The suspect is the [division of late scans](divided-scans.md): `DivideScan` plans as if a helper were no round trip away, and here it is 3 to 4 ms. This was not isolated.

@@ -28,4 +28,6 @@ partitions, of the asked ones and of the long rows. Builds that should be equal 
 The limit on the gain is as good, but it adds a constant and leaves the wrong comparison in place. With the fix, `tower` 4M needs 158 / 311 lists instead of 159 / 313, and the preset at 5M 33 / 77 instead of 33 / 78.
 In `list_training_benchmark`, `rec` needs 65.1 / 133.7 instead of 65.3 / 133.6, but 24.8 instead of 22.8 at k = 10. `text` and `sift` were not built again.
 
+At 100M rows on 40 nodes, the gate now reads 1.26 / 3.13 MB instead of 2.43 / 4.71. Whether the 5.9 MB of `tower` at 40M had the same cause was not checked.
+
 **Test.** `TrainRoutingTest.IgnoresGainersThatThePartitionCannotSeeAsReaders`.
