@@ -19,6 +19,17 @@ def get_state_name(version_info):
     return VersionState.Name(version_info.state).removeprefix("VERSION_STATE_").lower()
 
 
+def is_obsolete_compaction(version_info, index_info):
+    """Whether a publication overtook this compaction, so that commands must name its base."""
+    return (
+        version_info.compacted_version
+        and version_info.refusal
+        and not version_info.replaced_versions
+        and get_state_name(version_info) == "stored"
+        and all(info.compacted_version != version_info.version for info in index_info.versions)
+    )
+
+
 class Scenario:
     """Steps change the cluster and `model` alike, and draw their arguments from `random`."""
 
@@ -133,8 +144,14 @@ class Scenario:
     def _update_versions(self, index_info):
         """Adds the results of compactions to the model, and checks the roles of all versions."""
         model, roles = self.model, {}
-        infos = [info for info in index_info.versions if info.version not in model.lost_versions]
+        infos = [
+            info
+            for info in index_info.versions
+            if info.version not in model.lost_versions
+            and not is_obsolete_compaction(info, index_info)
+        ]
         for info in index_info.versions:
+            self.version_number = max(self.version_number, info.version)
             assert info in infos or get_state_name(info) == "stored", (
                 f"the store lacks the {get_state_name(info)} version {info.version}"
             )
@@ -144,7 +161,6 @@ class Scenario:
                 model.versions[info.version] = model.versions[info.compacted_version].merge_writes(
                     model.log, info.summary.base_revision, number=info.version
                 )
-                self.version_number = max(self.version_number, info.version)
                 self.log_message(f"version {info.version} compacts {info.compacted_version}")
             version, state = model.versions[info.version], get_state_name(info)
             if state != "stored":
