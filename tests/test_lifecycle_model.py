@@ -20,3 +20,9 @@ def parse_seeds(text):
 def test_every_version_has_the_rows_of_the_model(start_cluster, seed):
     skipped_steps = os.environ.get("FLASHVEC_MODEL_SKIPPED_STEPS", "").split(",")
     run_steps(start_cluster, seed, *draw_plan(seed), skipped_steps)
+
+
+def test_write_command_is_repeated_after_its_attribute_is_removed(start_cluster):
+    seed = 66
+    profile, steps = draw_plan(seed)
+    run_steps(start_cluster, seed, profile, steps[:8])
