@@ -100,6 +100,13 @@ missed 0.27% at 4,400 queries/s, the ring 0.05% to 0.15% at 4,100 against 0.32%.
 A query in the node's queue has cost nothing yet, on any node. The commit "dispatch: keep queries in the queue of a busy single thread again"
 removed the early planning. The first check of overload had missed this: it used the groups, and the same answer rate hid six times the timeouts.
 
+## A slow network
+
+On [40 VMs](tower-fleet.md) with a round trip of 3 to 4 ms, this code missed 18% to 31% where the earlier one missed 6% to 12%, with more CPU time and more reads for each MB. The VMs' steal
+differed too, and the cause was not isolated. But a part takes 0.8 to 2.5 ms, so such a round trip costs more than it saves. A helper is therefore chosen only if the round trip of
+its TCP handshake was shorter than the part's scan. That leaves one machine's trials unchanged, and **has not been measured on a slow network.** The latency of pings was rejected as the
+signal: they are sent only to a silent node, so they measure its stalls.
+
 ## Hedges that cannot finish
 
 On VMs with a round trip of 4 ms and a mean latency of 12 ms, 6% to 8% of the queries were hedged at 11 ms, almost never in time. A replica's estimate
@@ -131,5 +138,5 @@ work with an earlier deadline remains made no difference in two pairs of trials.
 2. **Stale loads.** Exact ones would give about 15% more rate in the simulation. No affordable signal came near them.
 3. **Popular hard queries**, whose lists are on two to four nodes. The list cache is the remedy, and these trials turn it off.
 
-Scans with a filter, attributes, several vectors or error estimates are not divided. The thresholds ignore the round trip, and division was not measured on a slow
-network, on nodes with several threads or with the list cache. Under the heavy stalls of `benchmarks/node_faults.py` the first version gained nothing: 0.94% against 0.98%.
+Scans with a filter, attributes, several vectors or error estimates are not divided. Division was not measured
+on nodes with several threads or with the list cache. Under the heavy stalls of `benchmarks/node_faults.py` the first version gained nothing: 0.94% against 0.98%.

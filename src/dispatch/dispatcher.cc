@@ -394,7 +394,8 @@ Health Dispatcher::GetHealth(NodeIndex node) const {
 }
 
 std::optional<NodeIndex> Dispatcher::FindLeastLoadedNode(std::span<const NodeIndex> nodes,
-                                                         Duration max_load) {
+                                                         Duration max_load,
+                                                         Duration max_round_trip) {
   if (nodes.empty()) return std::nullopt;
   const TimePoint now = loop_.GetTime();
   std::optional<NodeIndex> best_node;
@@ -405,6 +406,7 @@ std::optional<NodeIndex> Dispatcher::FindLeastLoadedNode(std::span<const NodeInd
     const NodeIndex node = nodes[(offset + i) % nodes.size()];
     const Endpoint* endpoint = FindEndpoint(node);
     if (endpoint == nullptr || endpoint->GetHealth(now) != Health::kHealthy) continue;
+    if (endpoint->channel().GetRoundTripTime() > max_round_trip) continue;
     const std::pair cost(endpoint->channel().GetPendingCallCount(), endpoint->GetLoad(now));
     if (cost.second > max_load || (best_node && cost >= best_cost)) continue;
     best_node = node;

@@ -86,9 +86,9 @@ class Dispatcher {
   // Whether `node` is connected, and its last reply to `method` was UNAVAILABLE.
   bool IsRefusing(NodeIndex node, MethodNumber method) const;
 
-  // Returns the healthy one of `nodes` with the least load, unless all have reported more than
-  // `max_load`.
-  std::optional<NodeIndex> FindLeastLoadedNode(std::span<const NodeIndex> nodes, Duration max_load);
+  // Returns the least loaded of the healthy `nodes` within `max_load` and `max_round_trip`, if any.
+  std::optional<NodeIndex> FindLeastLoadedNode(std::span<const NodeIndex> nodes, Duration max_load,
+                                               Duration max_round_trip = Duration::max());
 
   // Each attempt sets the `timeout_us` of `request`, if it has one, to the remaining time.
   // `response` is valid if the status is OK.

@@ -137,6 +137,14 @@ TEST_F(DispatcherTest, FindsTheLeastLoadedHealthyNodeUpToALimit) {
   EXPECT_EQ(dispatcher_.FindLeastLoadedNode(kNodes, milliseconds(100)), 2);
 }
 
+TEST_F(DispatcherTest, FindsNoNodeBeyondTheMaximumRoundTrip) {
+  const Duration round_trip = SimulatedServer::Options().round_trip;
+  ASSERT_OK(Call({.replicas = kFirstNode}).status);
+  EXPECT_EQ(dispatcher_.FindLeastLoadedNode(kFirstNode, milliseconds(1), round_trip), 0);
+  EXPECT_EQ(dispatcher_.FindLeastLoadedNode(kFirstNode, milliseconds(1), round_trip / 2),
+            std::nullopt);
+}
+
 TEST_F(DispatcherTest, DeliversARequestToAtMostThreeNodes) {
   for (StubNode& node : nodes_) node.reply = absl::UnavailableError("crashed");
   EXPECT_THAT(Call({.replicas = kNodes}).status, IsError(StatusCode::kUnavailable, "crashed"));

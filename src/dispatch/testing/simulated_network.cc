@@ -75,6 +75,7 @@ class SimulatedServer::SimulatedChannel final : public Channel {
     return now - silence_start_.value_or(now);
   }
   uint32_t GetLoad() const override { return load_word_; }
+  Duration GetRoundTripTime() const override { return server_.options_.round_trip; }
   size_t GetPendingCallCount() const override { return calls_.size(); }
   const std::string& address() const override { return address_; }
 

@@ -52,6 +52,9 @@ class Channel {
   // The load word of the latest reply or pong.
   virtual uint32_t GetLoad() const = 0;
 
+  // The network's round trip when the connection was established, without the server's delays.
+  virtual Duration GetRoundTripTime() const = 0;
+
   virtual size_t GetPendingCallCount() const = 0;
 
   virtual const std::string& address() const = 0;

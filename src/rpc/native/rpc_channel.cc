@@ -1,6 +1,11 @@
 #include "rpc/native/rpc_channel.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
 #include <algorithm>
+#include <chrono>
 #include <map>
 #include <optional>
 #include <utility>
@@ -28,6 +33,15 @@ using asio::ip::tcp;
 
 // The number of keepalive intervals after which an unanswered ping ends the connection.
 constexpr int kMaxSilentIntervals = 3;
+
+// The kernel's estimate. Call it before any data is sent, since delayed acknowledgements then add
+// the server's response time.
+Duration ReadRoundTripTime(tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_rtt);
+}
 
 }  // namespace
 
@@ -104,6 +118,7 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   TimePoint last_receive_time_;
   std::optional<TimePoint> silence_start_;
   uint32_t load_ = 0;
+  Duration round_trip_time_{0};
 };
 
 // One connection attempt and, if it succeeds, the connection. Once the session has dropped it, its
@@ -159,6 +174,7 @@ void RpcChannel::Session::Connect() {
     // A reply callback may destroy the channel.
     if (!socket.ok()) return shared_from_this()->Disconnect(socket.status());
     connector_ = nullptr;
+    round_trip_time_ = ReadRoundTripTime(*socket);
     link_->socket() = *std::move(socket);
     link_->StartAsClient(server_.host);
   };
@@ -346,6 +362,8 @@ Duration RpcChannel::GetSilenceDuration(TimePoint now) const {
 }
 
 uint32_t RpcChannel::GetLoad() const { return session_->load_; }
+
+Duration RpcChannel::GetRoundTripTime() const { return session_->round_trip_time_; }
 
 size_t RpcChannel::GetPendingCallCount() const { return session_->calls_.size(); }
 

@@ -57,6 +57,7 @@ class RpcChannel final : public Channel {
   TimePoint GetLastReceiveTime() const override;
   Duration GetSilenceDuration(TimePoint now) const override;
   uint32_t GetLoad() const override;
+  Duration GetRoundTripTime() const override;
   size_t GetPendingCallCount() const override;
   const std::string& address() const override;
 

@@ -153,6 +153,7 @@ TEST_F(TransportTest, PipelinesCallsOfAllSizesWithAndWithoutTls) {
     RunUntil([&] { return channel->GetPendingCallCount() == 0; });
     for (size_t i = 0; i < replies.size(); ++i) EXPECT_TRUE(replies[i]->value() == create_bytes(i));
     EXPECT_EQ(channel->GetLoad(), kLoad);
+    EXPECT_GT(channel->GetRoundTripTime(), Duration::zero());
     server_->Stop();
     RunUntil([&] { return !channel->IsConnected(); });
   }

@@ -51,9 +51,10 @@ ListsByShard FindListsByShard(const ShardScope& scope, std::span<const ListId> l
 }
 
 // Returns a part without lists for the least loaded node that has one of `shards` and no part yet.
+// A node whose round trip exceeds the part's `scan_time` would delay the scan more than it saves.
 std::optional<ScanPart> ChooseHelper(Dispatcher& dispatcher, const ShardScope& scope,
-                                     std::span<const uint32_t> shards,
-                                     const ScanDivision& division) {
+                                     std::span<const uint32_t> shards, const ScanDivision& division,
+                                     Duration scan_time) {
   const std::vector<ShardRoute>& routes = scope.pinned.version->shards;
   absl::InlinedVector<MemberIndex, 32> members;
   for (const uint32_t shard : shards) {
@@ -62,7 +63,7 @@ std::optional<ScanPart> ChooseHelper(Dispatcher& dispatcher, const ShardScope& s
       members.push_back(member);
     }
   }
-  const auto helper = dispatcher.FindLeastLoadedNode(members, division.max_helper_wait);
+  const auto helper = dispatcher.FindLeastLoadedNode(members, division.max_helper_wait, scan_time);
   if (!helper) return std::nullopt;
   const auto has_helper = [&](uint32_t shard) {
     return absl::c_contains(routes[shard].replicas, *helper);
@@ -106,7 +107,8 @@ ScanDivision DivideScan(ThreadContext& context, const ShardScope& scope,
       std::erase_if(indices, [&](uint32_t index) { return is_moved[index]; });
       if (indices.size() >= std::max(min_part_size, kMinHeldShare * size)) shards.push_back(shard);
     }
-    auto part = ChooseHelper(context.peers.dispatcher(), scope, shards, division);
+    auto part = ChooseHelper(context.peers.dispatcher(), scope, shards, division,
+                             FromSeconds(size * list_seconds));
     if (!part) break;
     uint64_t weight = 0;
     // The last lists have the fewest near entries, and so the smallest reply.
