@@ -7,7 +7,7 @@ The goal was 10,000 upserts/s into 10 million `tower` rows on 13 cores: 1,300 CP
 One compaction of a million replaced rows, in `compaction_benchmark --stages` with 13 threads on Zen 5. The index is that of 20 nodes: 4 copies, six shards and 200,000 logged queries.
 The machine was shared, so the threads waited for a core about half of the time, and for nothing else: the store is in RAM, and tasks of a stage are independent.
 
-| Stage | Seconds until 50%, 90% and all tasks had ended | CPU s | Limit, CPU s | The limit counts |
+| Stage | Seconds until 50%, 90% and all tasks had ended | CPU s | Estimated limit, CPU s | The limit counts |
 | --- | --- | --- | --- | --- |
 | `route-writes`, its shuffle, `merge-writes`, `scan` | 19, 23, 24 in sum | 47 | 3 | 8.4 GB written and read at 5 GB/s |
 | `read-entries`: routing 228,000 queries, and the old entries | 24, 25, 26 | 138 and 17 | 12 | 8-bit products with 160,000 rows, and 0.8 MB of routing data for each query at 20 GB/s |
@@ -56,15 +56,46 @@ Lists of 0.5.0 have no prices, and use the local fit with two trials until their
 
 ## Results
 
-Single runs with the gate. These are the lists that 500 unseen queries read, after this many compactions that each replace 10%. Every recall was 0.908 to 0.915.
+Single runs with the gate. These are the lists that 500 unseen queries read, after this many compactions that each replace 10%. Every recall was 0.907 to 0.922.
 
 | Data | | Build | 1 | 2 | 4 | 6 | 10 | CPU µs for each row and compaction |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `tower` 1M | Before | 192 | 200 | 210 | 228 | 201, after training in the fifth | | 83 to 111, and 739 with training |
-| | After | 192 | 194 | 197 | 200 | 204 | 214 | About 105 |
+| | After | 192 | 194 | 197 | 200 | 204 | 214 | 93 to 108 |
 | The preset, 300,000 rows, `l2`, not tuned on | Before | 62.6 | 63.4 | 64.6 | 66.7 | 69.8 | | 82 to 105 |
 | | After, still evicting from 3 times the price | 62.6 | 63.2 | 63.1 | 62.7 | 62.7 | | 90 to 111 |
 | The index of 10M above, which has no prices | Before | 526 | 644 | | | | | 108 |
 | | After | 526 | 533 | | | | | 84 |
+| `tower` 10M in one shard, with 8 copies and prices | After | 347 | 351 | 357 | | | | 96 and 90 |
 
 A small index pays for its further training queries with slightly more CPU time for each compaction.
+
+## What stands in the way
+
+| CPU s of a compaction of a million upserts into 10M rows | Before, 4 copies | After, 4 copies, no prices | After, 8 copies |
+| --- | --- | --- | --- |
+| Merging the writes | 47 | 38 | 36 |
+| Routing the queries | 138 | 91 | 84 |
+| Choosing copies, and proposing all entries | 456 | 372 | 328 |
+| Reading and joining the old entries | 26 | 31 | 48 |
+| `pack` and `verify` | 220 | 189 | 351 |
+| Exact neighbors and the gate | 193 | 115 | 102 |
+| All, with shuffles | 1,082 | 844 | 957 |
+
+These rates are computed from those times for 13 fully used cores. They omit publication, and no cluster has run at them.
+
+| Upserts/s | One version | With a standby |
+| --- | --- | --- |
+| Before, if every fifth compaction trains as at a million rows. At 10M the first already read 1.22 times | At most 5,700 | At most 2,800 |
+| After, with 8 copies | 14,000 | 7,000, or about 8,500 if the standby is compacted half as often |
+
+- **The standby repeats all the work,** so 10,000/s with one needs about 16 cores. Its compaction now has a third of the served one's priority, so that it falls behind first.
+  That was not measured under load.
+- **The reads at 10M grew by 1.1% and 1.7% in the two rounds that were run.** Ten rounds at the latter rate stay below the limit of 1.25, but were not run. At a million rows
+  they still grew in the tenth, by 1% a round. More training queries are the only option that clearly reduced it, and the search of all queries for each upserted row is then the cost.
+- **Nearly every list changes,** so all 85 million entries are encoded twice. Encoding against a list's old reference point would let retained entries be copied. Not tried.
+- Not tried either: keeping the routed queries between compactions, which would save at most 84 s, and pruning the queries for a partition. A sample of its rows
+  would miss the queries that need a few unusual upserts.
+
+`benchmarks.write_turnover` ran only at 200,000 rows, with 500 upserts/s for 130 s, on five cores of an overloaded machine. It refused no write and completed one compaction
+without training. Its latencies mean nothing there: 19% of the queries were refused, and there was no control.

@@ -4,6 +4,8 @@ The goal was the service level at 75% of the goodput while 10,000 upserts/s repl
 Compaction falls behind, and the rows that wait for it multiply the CPU time of a query. [Benchmarks](../docs/benchmarks.md#writes)
 has the figures and the method.
 
+[compaction-copies.md](compaction-copies.md) has the later changes to compaction.
+
 ## What happened
 
 | Seconds | Rows in RAM, relative to the index | Mean latency | Event |
