@@ -66,7 +66,7 @@ Single runs with the gate. These are the lists that 500 unseen queries read, aft
 | | After, still evicting from 3 times the price | 62.6 | 63.2 | 63.1 | 62.7 | 62.7 | | 90 to 111 |
 | The index of 10M above, which has no prices | Before | 526 | 644 | | | | | 108 |
 | | After | 526 | 533 | | | | | 84 |
-| `tower` 10M in one shard, with 8 copies and prices | After | 347 | 351 | 357 | | | | 96 and 90 |
+| `tower` 10M in one shard, with 8 copies and prices | After | 347 | 351 | 357, and 364 after the third | | | | 88 to 96 |
 
 A small index pays for its further training queries with slightly more CPU time for each compaction.
 
@@ -91,7 +91,7 @@ These rates are computed from those times for 13 fully used cores. They omit pub
 
 - **The standby repeats all the work,** so 10,000/s with one needs about 16 cores. Its compaction now has a third of the served one's priority, so that it falls behind first.
   That was not measured under load.
-- **The reads at 10M grew by 1.1% and 1.7% in the two rounds that were run.** Ten rounds at the latter rate stay below the limit of 1.25, but were not run. At a million rows
+- **The reads at 10M grew by 1.1%, 1.7% and 2.0% in the three rounds that were run.** Ten at the last rate would give 1.2 times, close to the limit of 1.25, so new training is not ruled out there. At a million rows
   they still grew in the tenth, by 1% a round. More training queries are the only option that clearly reduced it, and the search of all queries for each upserted row is then the cost.
 - **Nearly every list changes,** so all 85 million entries are encoded twice. Encoding against a list's old reference point would let retained entries be copied. Not tried.
 - Not tried either: keeping the routed queries between compactions, which would save at most 84 s, and pruning the queries for a partition. A sample of its rows
