@@ -263,4 +263,4 @@ Only hosts without steal can tell how much of the rest is the system's own.
 | New program | 30.8%, 17.7%, 19.1% | 3.2, 3.1, 3.4 | 20%, 16%, 15% | 7.2%, 6.9%, 13.2% |
 
 The steal was higher in the new program's trials, and may explain some of it. But on average only the new one misses more with the short timeout than with the long one, and it then makes 6% more reads for each MB and refuses about five times as many queries after routing.
-The suspect is the [division of late scans](divided-scans.md): `DivideScan` plans as if a helper were no round trip away, and here it is 3 to 4 ms. This was not isolated.
+The suspect is the [division of late scans](divided-scans.md): `DivideScan` plans as if a helper were no round trip away, and here it is 3 to 4 ms. This was not isolated. A [limit on the round trip](divided-scans.md#a-slow-network) followed, after the machines were gone.
