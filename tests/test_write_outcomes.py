@@ -45,7 +45,7 @@ def test_repeated_write_returns_its_revision_after_a_rollback(start_cluster, fir
         )
 
     revisions = [upsert_stock(2, "integer"), upsert_stock(2.5, "float")]
-    cluster.run("rollback", "items")
+    cluster.run("rollback", "items", allow_missing_upserts=True)
     assert [upsert_stock(2, "integer"), upsert_stock(2.5, "float")] == revisions
     for request_id in ("float", "new"):
         with pytest.raises(flashvec.InvalidArgumentError, match="stock") as error:
