@@ -24,7 +24,8 @@ Commit "serve: refuse a divided scan whose returned parts cannot finish" against
 on a 32-core Zen 3 VM that ran nothing else. Each round had its own 10,000 queries and seed. **The host disturbed rounds 2 and 3**: the VM's cores
 waited 284 and 551 s for it in the two runs of round 2, against 3 and 15 s in round 1, and the CPU time of a query rose up to fourfold. So one
 round compares the two, and the phases are from it. These cores are slower than those of the first table, so the two tables do not compare.
-The later commit "serve: move no part of a scan to a node beyond its scan time" is not in these runs.
+The later commit "serve: move no part of a scan to a node beyond its scan time" is not in these runs. [Six trials with it](../docs/benchmarks.md#20-nodes) on Zen 5 missed
+0.04% to 0.59%, depending more on the seed than on the rate. In the one that was examined, two of the 60 seconds had 60% of the misses.
 
 **The limit** of the drives is now 9,200 queries/s, at 3.25 MB each. The cores allow 5,400 to 6,200, at the 3.2 to 3.7 ms that a query takes at
 saturation, and a closed loop of 640 requests answered **5,320 and 6,040**. Trials of 60 s held the service level at 1,742, and narrowly missed it at **2,600**,
