@@ -282,6 +282,33 @@ def test_copied_backup_is_preferred_to_a_dropped_index_that_is_not_collected_yet
     index.check_rows(index.delete_row(2))
 
 
+def test_backup_without_writes_gets_no_writes_of_a_dropped_successor(start_cluster):
+    settings = SETTINGS | {"controller.garbage_collection_interval_s": 3600}
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1, settings=settings)
+    index = SmallIndex(cluster)
+    back_up_store(cluster)
+    cluster.run("drop", "items")
+    SmallIndex(cluster).delete_row(7)
+    # A copy of the objects stands for a collection that has not run since the drop.
+    cluster.pause("controller0")
+    for name in ("builds", "log"):
+        shutil.copytree(
+            cluster.directory / "store" / name, cluster.directory / "uncollected" / name
+        )
+    cluster.resume("controller0")
+    cluster.run("drop", "items")
+
+    def restore_store():
+        paths = [cluster.directory / name for name in ("uncollected", "store")]
+        shutil.copytree(*paths, dirs_exist_ok=True)
+        copy_backup_over_store(cluster)
+
+    restart_processes(cluster, ["controller0", "worker0"], restore_store)
+    run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    cluster.run("publish", "items", 1)
+    index.check_rows(index.delete_row(2))
+
+
 def test_restore_of_only_the_catalog_objects_needs_no_step(start_cluster):
     index = start_index(start_cluster)
     cluster = index.cluster

@@ -417,11 +417,14 @@ absl::StatusOr<v1::RepairLogResponse> LogLeader::RepairLog(const std::string& in
     // be the only object with the head.
     ASSIGN_OR_RETURN(const uint64_t marker_revision, log->stored.FindStartRevision());
     const uint64_t needed_revision = FindFirstNeededRevision(*backup, marker_revision);
-    if (needed_revision < marker_revision) {
+    // The drop of an index without a log leaves no start marker, and no segment is that index's.
+    const bool discards_all = may_have_successor && !backup->has_writes();
+    if (needed_revision < marker_revision || discards_all) {
       RETURN_IF_ERROR(log->writer->AdvanceRevision(log->writer->head_revision() + 1));
       PublishHead(*log);
       if (may_have_successor) {
-        RETURN_IF_ERROR(DiscardSegmentsAfterDrop(log->stored, needed_revision));
+        RETURN_IF_ERROR(discards_all ? DiscardSegmentsAfter(log->stored, 0)
+                                     : DiscardSegmentsAfterDrop(log->stored, needed_revision));
       }
     }
   }

@@ -54,20 +54,6 @@ absl::StatusOr<bool> HasSegmentEndingAt(const StoredLog& log, uint64_t revision)
   return segment.ok() && segment->end.revision == revision;
 }
 
-// Empties the segments after `revision`, except the newest.
-absl::Status TruncateSegmentsAfter(const StoredLog& log, uint64_t revision) {
-  ASSIGN_OR_RETURN(auto objects, log.ListSegments(UINT64_MAX, 1));
-  while (!objects.empty() && objects.back().previous_revision > revision) {
-    ASSIGN_OR_RETURN(objects,
-                     log.ListSegments(objects.back().previous_revision - 1, kScanBatchSize));
-    for (const SegmentObject& object : objects) {
-      if (object.previous_revision < revision) break;
-      RETURN_IF_ERROR(log.ReplaceSegment(object.previous_revision, ""));
-    }
-  }
-  return absl::OkStatus();
-}
-
 // Visits a log from its head to its start.
 class GapFiller {
  public:
@@ -168,12 +154,25 @@ absl::Status ContinueLog(const StoredLog& log, const LogEnd& end, uint64_t term)
   return RetryIfExtended(log.CreateSegment(revision, EncodeGap(revision, next_revision, term)));
 }
 
+absl::Status DiscardSegmentsAfter(const StoredLog& log, uint64_t revision) {
+  ASSIGN_OR_RETURN(auto objects, log.ListSegments(UINT64_MAX, 1));
+  while (!objects.empty() && objects.back().previous_revision > revision) {
+    ASSIGN_OR_RETURN(objects,
+                     log.ListSegments(objects.back().previous_revision - 1, kScanBatchSize));
+    for (const SegmentObject& object : objects) {
+      if (object.previous_revision < revision) break;
+      RETURN_IF_ERROR(log.ReplaceSegment(object.previous_revision, ""));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status DiscardSegmentsAfterDrop(const StoredLog& log, uint64_t first_revision) {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> start_revisions, log.ListStartRevisions());
   for (const uint64_t revision : std::views::reverse(start_revisions)) {
     if (revision <= first_revision) continue;
     ASSIGN_OR_RETURN(const bool is_continuous, HasSegmentEndingAt(log, revision));
-    if (!is_continuous) return TruncateSegmentsAfter(log, revision);
+    if (!is_continuous) return DiscardSegmentsAfter(log, revision);
   }
   return absl::OkStatus();
 }

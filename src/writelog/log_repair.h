@@ -42,10 +42,13 @@ absl::StatusOr<LogEnd> FindLogEnd(const StoredLog& log, const LogEvidence& evide
 // given that no index takes a million calls a second. Readers that need a lost segment still fail.
 absl::Status ContinueLog(const StoredLog& log, const LogEnd& end, uint64_t term);
 
-// For a log over which a backup was copied, whose index has since been dropped. Empties the
-// segments that an index with the same name may have written later, except the newest, so that
-// FillGaps gives them up. They follow a start marker above `first_revision` at which no segment
-// ends, because the segment of a drop is deleted before the next build.
+// Empties the segments after `revision`, except the newest, so that FillGaps gives them up.
+absl::Status DiscardSegmentsAfter(const StoredLog& log, uint64_t revision);
+
+// For a log over which a backup was copied, whose index has since been dropped. Discards the
+// segments that an index with the same name may have written later. They follow a start marker
+// above `first_revision` at which no segment ends, because the segment of a drop is deleted before
+// the next build.
 absl::Status DiscardSegmentsAfterDrop(const StoredLog& log, uint64_t first_revision);
 
 struct FilledGaps {
