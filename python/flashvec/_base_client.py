@@ -40,7 +40,8 @@ class BaseClient:
         `discover_nodes`, the client also uses the other nodes, at their advertised addresses.
 
         Connections use TLS if `tls_ca_file` is given. Without it, an address other than loopback
-        needs `allow_insecure`. Writes present `write_token`, or else `token`.
+        needs `allow_insecure`. Writes present `write_token` and other calls `token`. If only one
+        of them is given, all calls present it.
         """
         credentials = Credentials(token, tls_ca_file, allow_insecure)
         self._native_client = NativeClient(

@@ -28,12 +28,13 @@ Task<std::optional<pb::GetNodeKeyResponse>> FetchNodeIdentity(Dispatcher& dispat
   co_return result.status.ok() ? std::optional(response) : std::nullopt;
 }
 
-Task<CallResult> BackendFailover::CallSearch(CallOptions options, v1::SearchRequest& request,
-                                             v1::SearchResponse& response) {
+Task<CallResult> BackendFailover::RunCall(CallOptions options,
+                                          Dispatcher::RequestSource prepare_request,
+                                          Dispatcher::Message& response) {
   NodeIndex replaced_node = 0;
   for (uint32_t attempt_count = 0;;) {
     const uint64_t initial_replacement_count = replacement_count_;
-    CallResult result = co_await dispatcher_.Call(options, request, response);
+    CallResult result = co_await dispatcher_.RunCall(options, prepare_request, response);
     attempt_count += result.attempt_count;
     result.attempt_count = attempt_count;
     if (!absl::IsUnavailable(result.status) || attempt_count >= kMaxTotalAttemptCount) {
@@ -41,9 +42,7 @@ Task<CallResult> BackendFailover::CallSearch(CallOptions options, v1::SearchRequ
     }
 
     const auto is_replaced = [&] { return replacement_count_ != initial_replacement_count; };
-    if (!is_replaced() && !replacement_task_.IsRunning()) {
-      replacement_task_ = ReplaceRefusingConnection();
-    }
+    if (!is_replaced()) StartReplacement(options.method);
     const TimePoint wait_end_time = options.deadline - (options.deadline - loop_.GetTime()) / 2;
     while (!is_replaced() && replacement_task_.IsRunning() && loop_.GetTime() < wait_end_time) {
       co_await loop_.SleepFor(std::min(kReplacementPollInterval, wait_end_time - loop_.GetTime()));
@@ -55,6 +54,10 @@ Task<CallResult> BackendFailover::CallSearch(CallOptions options, v1::SearchRequ
   }
 }
 
+void BackendFailover::StartReplacement(MethodNumber method) {
+  if (!replacement_task_.IsRunning()) replacement_task_ = ReplaceRefusingConnection(method);
+}
+
 bool BackendFailover::TryReserveConnection() {
   if (loop_.GetTime() >= rate_window_end_time_) {
     rate_window_end_time_ = loop_.GetTime() + kRateWindow;
@@ -63,11 +66,11 @@ bool BackendFailover::TryReserveConnection() {
   return ++window_connection_count_ <= kMaxConnectionsPerWindow;
 }
 
-Task<> BackendFailover::ReplaceRefusingConnection() {
-  const auto select_refusing_node = [this] {
+Task<> BackendFailover::ReplaceRefusingConnection(MethodNumber method) {
+  const auto select_refusing_node = [this, method] {
     for (NodeIndex i = 0; i < node_count_; ++i) {
       probed_node_ = (probed_node_ + 1) % node_count_;
-      if (dispatcher_.IsRefusing(probed_node_, pb::NODE_METHOD_SEARCH)) return true;
+      if (dispatcher_.IsRefusing(probed_node_, method)) return true;
     }
     return false;
   };

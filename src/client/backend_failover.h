@@ -14,7 +14,6 @@
 #include "dispatch/cache_replica_table.h"
 #include "dispatch/dispatcher.h"
 #include "flashvec/internal/client_routing.pb.h"
-#include "flashvec/v1/search.pb.h"
 
 namespace flashvec {
 
@@ -22,11 +21,11 @@ namespace flashvec {
 Task<std::optional<pb::GetNodeKeyResponse>> FetchNodeIdentity(Dispatcher& dispatcher,
                                                               NodeIndex node, TimePoint deadline);
 
-// A node that refuses every query keeps its connections open, so a load balancer cannot move them.
-// When a search has no other node left, this opens a second connection to the address of a refusing
+// A node that refuses every call keeps its connections open, so a load balancer cannot move them.
+// When a call has no other node left, this opens a second connection to the address of a refusing
 // node. If that leads to another node, it replaces the first, whose pending calls continue.
 //
-// Must outlive its searches. Confined to the thread of `loop`.
+// Must outlive its calls. Confined to the thread of `loop`.
 class BackendFailover {
  public:
   using ChannelFactory =
@@ -40,12 +39,22 @@ class BackendFailover {
         node_count_(node_count),
         create_channel_(std::move(create_channel)) {}
 
-  // Like Dispatcher::Call, but repeats an UNAVAILABLE search on a connection that was replaced.
-  Task<CallResult> CallSearch(CallOptions options, v1::SearchRequest& request,
-                              v1::SearchResponse& response);
+  // Like Dispatcher::Call, but repeats an UNAVAILABLE call on a connection that was replaced. Only
+  // for requests without effects.
+  template <typename Request>
+  Task<CallResult> Call(const CallOptions& options, Request& request,
+                        Dispatcher::Message& response) {
+    return RunCall(options, Dispatcher::BindRequest(request), response);
+  }
+
+  // For a caller that repeats its calls itself: starts to replace a connection that refuses
+  // `method`, unless a replacement is running.
+  void StartReplacement(MethodNumber method);
 
  private:
-  Task<> ReplaceRefusingConnection();
+  Task<CallResult> RunCall(CallOptions options, Dispatcher::RequestSource prepare_request,
+                           Dispatcher::Message& response);
+  Task<> ReplaceRefusingConnection(MethodNumber method);
   // Returns false if the rate limit allows no further connection.
   bool TryReserveConnection();
 

@@ -60,7 +60,7 @@ class BackendFailoverTest : public ::testing::Test {
                               .fallback_nodes = {&node, 1},
                               .deadline = Clock::now() + std::chrono::minutes(2),
                               .waits_for_failover = true};
-    const CallResult result = co_await failover_.CallSearch(options, request, response);
+    const CallResult result = co_await failover_.Call(options, request, response);
     statuses.push_back(result.status);
   }
 

@@ -71,7 +71,9 @@ struct Client::State {
     if (options.thread_count == 0 || options.thread_count > options.max_pending_query_count) {
       return absl::InvalidArgumentError("thread_count must be from 1 to max_pending_query_count");
     }
-    ASSIGN_OR_RETURN(const auto security, LoadSecurity(options, options.token));
+    ASSIGN_OR_RETURN(
+        const auto security,
+        LoadSecurity(options, options.token.empty() ? options.write_token : options.token));
     auto write_security = security;
     if (!options.write_token.empty()) {
       ASSIGN_OR_RETURN(write_security, LoadSecurity(options, options.write_token));

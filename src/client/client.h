@@ -56,7 +56,7 @@ struct ClientOptions {
   // to find the nodes that hold a query's lists. With a larger table than this, it sends
   // the index's queries to any node, which forwards them.
   size_t max_routing_table_bytes = size_t{256} << 20;
-  // Presented for writes. Empty selects `token`.
+  // Presented for writes. If only one of the two tokens is set, it is presented for all calls.
   std::string write_token;
   // Also uses the nodes that `addresses` do not lead to, at their advertised addresses and under
   // the same TLS rules. Otherwise the client contacts no other address.

@@ -124,7 +124,7 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
                             .fallback_nodes = *all_nodes,
                             .deadline = GetExpiryTime(loop_.GetTime(), deadline),
                             .waits_for_failover = true};
-  const CallResult call = co_await backend_failover_.CallSearch(options, request, response);
+  const CallResult call = co_await backend_failover_.Call(options, request, response);
   std::move(report_cancellation).Cancel();
   SearchResult result =
       call.status.ok() ? AcceptAnswer(request, route, response) : CreateErrorResult(call.status);
@@ -176,7 +176,7 @@ Task<absl::StatusOr<v1::GetResponse>> ClientThread::FetchRows(v1::GetRequest req
   v1::GetResponse response;
   do {
     v1::GetResponse page;
-    CO_RETURN_IF_ERROR((co_await dispatcher_.Call(options, request, page)).status);
+    CO_RETURN_IF_ERROR((co_await backend_failover_.Call(options, request, page)).status);
     const int row_count = page.found_size();
     CO_RETURN_IF_ERROR(AppendPage(request, std::move(page), response));
     request.mutable_ids()->ExtractSubrange(0, row_count, /*elements=*/nullptr);

@@ -25,13 +25,13 @@ namespace {
 
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
+// A larger request may still be uploading when it is overdue.
+constexpr size_t kMaxHedgedRequestBytes = size_t{256} << 10;
 
 RpcChannelOptions CreateChannelOptions() {
   return {.role = Role::kQuery,
           .limits = {.max_message_bytes = kMaxWriteRequestBytes,
-                     .max_pending_output_bytes = 2 * kMaxWriteRequestBytes},
-          // A node sends nothing while it receives a request, which takes seconds on a slow link.
-          .keepalive_interval = std::chrono::seconds(5)};
+                     .max_pending_output_bytes = 2 * kMaxWriteRequestBytes}};
 }
 
 MethodNumber GetMethod(WriteOperation operation) {
@@ -68,6 +68,11 @@ WriteSender::WriteSender(const ClientOptions& options, std::shared_ptr<const Sec
       listed_address_count_(options.addresses.size()),
       security_(std::move(security)),
       routes_(routes),
+      backend_failover_(loop_, dispatcher_, listed_address_count_,
+                        [this](const std::string& address) {
+                          return RpcChannel::Create(context_, address, security_,
+                                                    CreateChannelOptions());
+                        }),
       thread_([this, work_guard = asio::make_work_guard(context_)] { context_.run(); }) {}
 
 void WriteSender::CancelWrites() {
@@ -96,20 +101,24 @@ void WriteSender::SendWrite(WriteOperation operation, v1::WriteRequest request, 
 }
 
 std::vector<NodeIndex> WriteSender::ConnectToNodes() {
-  std::map<std::string, NodeIndex> unused_nodes = std::exchange(nodes_, {});
+  std::map<std::string, NodeIndex> unused_nodes = std::exchange(discovered_nodes_, {});
   std::vector<NodeIndex> nodes;
   for (const std::string& address : routes_.ListAddresses()) {
-    nodes_.insert(unused_nodes.extract(address));
-    const auto [entry, is_new] = nodes_.try_emplace(address, next_node_);
-    if (is_new) {
-      RpcChannelOptions options = CreateChannelOptions();
-      if (nodes.size() >= listed_address_count_) {
-        options = RequireCluster(std::move(options), [this] { return routes_.GetClusterId(); });
-      }
-      dispatcher_.SetChannel(next_node_++,
-                             RpcChannel::Create(context_, address, security_, options).value());
+    const bool is_listed = nodes.size() < listed_address_count_;
+    NodeIndex node = nodes.size();
+    if (!is_listed) {
+      discovered_nodes_.insert(unused_nodes.extract(address));
+      const auto [entry, is_new] = discovered_nodes_.try_emplace(address, next_node_);
+      next_node_ += is_new;
+      node = entry->second;
     }
-    nodes.push_back(entry->second);
+    nodes.push_back(node);
+    if (dispatcher_.FindChannel(node) != nullptr) continue;
+    RpcChannelOptions options = CreateChannelOptions();
+    if (!is_listed) {
+      options = RequireCluster(std::move(options), [this] { return routes_.GetClusterId(); });
+    }
+    dispatcher_.SetChannel(node, RpcChannel::Create(context_, address, security_, options).value());
   }
   for (const auto& [address, node] : unused_nodes) dispatcher_.SetChannel(node, nullptr);
   return nodes;
@@ -144,8 +153,11 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
 Task<absl::Status> WriteSender::DispatchWrite(PendingWrite& write) {
   const std::vector<NodeIndex> all_nodes = ConnectToNodes();
   // Without `replicas`, RESOURCE_EXHAUSTED is not retried: it concerns the index, not the node.
-  CallOptions options{
-      .fallback_nodes = all_nodes, .deadline = write.deadline, .allows_hedging = false};
+  // A node can answer pings while it is cut off from the leader or the store.
+  CallOptions options{.fallback_nodes = all_nodes,
+                      .deadline = write.deadline,
+                      .allows_hedging = write.request.ByteSizeLong() <= kMaxHedgedRequestBytes,
+                      .hedges_only_if_overdue = true};
   const auto is_disconnected = [this](NodeIndex node) {
     return dispatcher_.GetHealth(node) == Health::kDisconnected;
   };
@@ -171,6 +183,7 @@ Task<absl::Status> WriteSender::DispatchWrite(PendingWrite& write) {
     call = co_await dispatcher_.Call(options, request, response);
     write.revision = response.revision();
   }
+  if (absl::IsUnavailable(call.status)) backend_failover_.StartReplacement(options.method);
   write.attempt_count += call.attempt_count;
   write.may_take_effect |= call.may_take_effect;
   co_return call.status;

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/backend_failover.h"
 #include "client/route_directory.h"
 #include "flashvec/v1/write_service.pb.h"
 
@@ -61,9 +62,10 @@ class WriteSender {
   asio::io_context context_{1};
   AsioEventLoop loop_{context_};
   Dispatcher dispatcher_{loop_, std::random_device()()};
-  // By address. No index is used twice.
-  std::map<std::string, NodeIndex> nodes_;
-  NodeIndex next_node_ = 0;
+  BackendFailover backend_failover_;
+  // By address. The indices are assigned as in NodeSet.
+  std::map<std::string, NodeIndex> discovered_nodes_;
+  NodeIndex next_node_ = listed_address_count_ + 1;
   bool is_cancelled_ = false;
   TaskGroup writes_;
   std::jthread thread_;

@@ -31,6 +31,11 @@ constexpr double kHedgeDelayShare = 0.55;
 // to those whose node is suspected.
 constexpr double kReservedRetryBudget = 64;
 
+// A request is not sent again until its node has been silent for as long as the transfer would take
+// at this rate, or for this share of the timeout. An upload pauses after every lost packet.
+constexpr double kResendBytesPerSecond = 10e6;
+constexpr double kMaxResendDelayShare = 0.25;
+
 // Faster nodes count as equal, or the ones in use could keep an idle node from ever being chosen.
 constexpr double kMinSignificantSlowdown = 1.25;
 
@@ -245,11 +250,12 @@ class Dispatcher::PendingCall {
     const std::shared_ptr<Endpoint>& endpoint = dispatcher_.endpoints_[choice->node];
     const auto timeout_us =
         std::clamp<int64_t>(GetRemainingTime() / microseconds(1), 1, UINT32_MAX);
-    const CallId call_id =
-        endpoint->channel().Call(options_.method, prepare_request_(timeout_us),
-                                 [this, index = attempts_.size()](const auto& reply) {
-                                   RecordReply(attempts_[index], reply);
-                                 });
+    const Message& request = prepare_request_(timeout_us);
+    const CallId call_id = endpoint->channel().Call(
+        options_.method, request, [this, index = attempts_.size()](const auto& reply) {
+          RecordReply(attempts_[index], reply);
+        });
+    request_bytes_ = request.GetCachedSize();
     const TimePoint receive_time = endpoint->channel().GetLastReceiveTime();
     const bool is_stale = receive_time != TimePoint() && now_ - receive_time > kStaleConnectionAge;
     attempts_.push_back({choice->node, endpoint, call_id, now_,
@@ -327,10 +333,18 @@ class Dispatcher::PendingCall {
     return attempts_.back().is_pending || (is_first_half && now_ < reconnection_deadline_);
   }
 
+  bool MayBeReceivingRequest(const Endpoint& endpoint) const {
+    const Duration resend_time = FromSeconds(request_bytes_ / kResendBytesPerSecond);
+    const Duration silence = endpoint.channel().GetSilenceDuration(now_);
+    return resend_time > kFailureTimeout && endpoint.channel().IsConnected() &&
+           silence < resend_time && silence < kMaxResendDelayShare * timeout_;
+  }
+
   // `endpoint` has had the latest pending attempt for `age`.
   void HedgeIfSlow(Endpoint& endpoint, Duration age) {
     endpoint.PingIfSilent(class_.GetPingDelay(timeout_), now_);
-    const Health health = endpoint.GetHealth(now_);
+    const Health health =
+        MayBeReceivingRequest(endpoint) ? Health::kHealthy : endpoint.GetHealth(now_);
     if (health >= Health::kSilent || (health == Health::kDegraded && age >= kFailureTimeout)) {
       const Health better_health =
           health == Health::kDegraded ? Health::kSuspected : Health::kDegraded;
@@ -340,6 +354,7 @@ class Dispatcher::PendingCall {
     }
     if (!options_.allows_hedging || class_.IsCongested()) return;
     const bool is_overdue = age >= kHedgeDelayShare * timeout_;
+    if (options_.hedges_only_if_overdue && !is_overdue) return;
     // A node's estimate follows the sizes of its last few queries, so some node always seems fast.
     const bool may_hedge_finish = class_.mean_latency() <= GetRemainingTime();
     if (health == Health::kHealthy && !(is_overdue && may_hedge_finish)) return;
@@ -361,6 +376,7 @@ class Dispatcher::PendingCall {
   // When the call last resumed.
   TimePoint now_;
   bool has_process_stalled_ = false;
+  int request_bytes_ = 0;
 
   absl::InlinedVector<Attempt, 2> attempts_;
   TimePoint reconnection_deadline_;

@@ -43,8 +43,11 @@ struct CallOptions {
   // Asked only if `replicas` is empty or all of them have failed.
   std::span<const NodeIndex> fallback_nodes;
   TimePoint deadline;
-  // False for large replies, where a hedge would add to the likely cause of the delay.
+  // False for large messages, where a hedge would add to the likely cause of the delay.
   bool allows_hedging = true;
+  // For calls that are expensive to duplicate: a node that is only suspected keeps the call for as
+  // long as a healthy one.
+  bool hedges_only_if_overdue = false;
   // Fails at once if every node has been silent for longer than the timeout. The fault may be in
   // the caller's own links, and this leaves its client the time to ask another node.
   bool fails_fast = false;
@@ -68,6 +71,7 @@ struct CallResult {
 class Dispatcher {
  public:
   using Message = google::protobuf::MessageLite;
+  using RequestSource = std::function<const Message&(uint32_t timeout_us)>;
 
   Dispatcher(
       EventLoop& loop, uint64_t seed,
@@ -94,20 +98,24 @@ class Dispatcher {
   // `response` is valid if the status is OK.
   template <typename Request>
   Task<CallResult> Call(const CallOptions& options, Request& request, Message& response) {
-    const auto prepare_request = [&request](uint32_t timeout_us) -> const Message& {
+    return RunCall(options, BindRequest(request), response);
+  }
+
+  // The two steps of Call, for a wrapper that is independent of the request's type.
+  template <typename Request>
+  static RequestSource BindRequest(Request& request) {
+    return [&request](uint32_t timeout_us) -> const Message& {
       if constexpr (requires { request.set_timeout_us(timeout_us); }) {
         request.set_timeout_us(timeout_us);
       }
       return request;
     };
-    return RunCall(options, prepare_request, response);
   }
+  Task<CallResult> RunCall(CallOptions options, RequestSource prepare_request, Message& response);
 
  private:
   class PendingCall;
-  using RequestSource = std::function<const Message&(uint32_t timeout_us)>;
 
-  Task<CallResult> RunCall(CallOptions options, RequestSource prepare_request, Message& response);
   Endpoint* FindEndpoint(NodeIndex node) const {
     return node < endpoints_.size() ? endpoints_[node].get() : nullptr;
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "util/status_macros.h"
+#include "writelog/poll_transfer.h"
 
 namespace flashvec {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 // A follower that is further behind reads the store.
 constexpr Duration kUpdateRetention = std::chrono::seconds(60);
 constexpr size_t kMaxRetainedBytes = size_t{256} << 20;
-// A response ends with the update that exceeds this size.
-constexpr size_t kResponseBytes = size_t{16} << 20;
 // These bound the effect of a node that dies after its report.
 constexpr Duration kReportLifetime = std::chrono::seconds(3);
 constexpr Duration kBacklogReportLifetime = std::chrono::seconds(1);
@@ -106,7 +105,7 @@ bool LogFeed::IsRetained(const pb::FeedCursor& cursor) const {
 void LogFeed::StartPoll(const pb::PollLogsRequest& request, pb::PollLogsResponse& response,
                         PollCallback on_done) {
   const LeaseTime now = GetLeaseTime();
-  Poll poll = {request.cursor(), now, &response, std::move(on_done)};
+  Poll poll = {request.cursor(), request.max_segment_bytes(), now, &response, std::move(on_done)};
   const std::lock_guard lock(mutex_);
   if (!request.reports_load()) last_poll_without_load_reports_ = now;
   followers_.erase(request.follower_id());
@@ -128,14 +127,28 @@ void LogFeed::ReleaseWaitingPolls() {
 absl::Status LogFeed::FillResponse(const Poll& poll) const {
   pb::PollLogsResponse& response = *poll.response;
   std::vector<std::shared_ptr<const pb::LogUpdate>> updates;
+  std::shared_ptr<const pb::LogUpdate> partial_update;
+  size_t offset = 0;
   std::unique_lock lock(mutex_);
   RETURN_IF_ERROR(stop_error_);
   size_t omitted_count = 0;
   if (IsRetained(poll.cursor)) {
     omitted_count = update_count_ - poll.cursor.update_count();
-    for (size_t byte_count = 0; omitted_count > 0 && byte_count < kResponseBytes; --omitted_count) {
-      updates.push_back(updates_[updates_.size() - omitted_count].update);
-      byte_count += updates.back()->segment().size();
+    const size_t max_bytes =
+        poll.max_segment_bytes > 0 ? poll.max_segment_bytes : kMaxPollSegmentBytes;
+    for (size_t byte_count = 0; omitted_count > 0; --omitted_count) {
+      const auto& update = updates_[updates_.size() - omitted_count].update;
+      if (updates.empty()) {
+        offset = std::min(poll.cursor.segment_offset(), update->segment().size());
+      }
+      byte_count += update->segment().size();
+      const bool exceeds_limit = byte_count - offset > max_bytes;
+      if (exceeds_limit && !updates.empty()) break;
+      if (exceeds_limit && poll.max_segment_bytes > 0) {
+        partial_update = update;
+        break;
+      }
+      updates.push_back(update);
     }
   } else {
     for (const auto& [index, head] : heads_) *response.add_updates() = head;
@@ -153,6 +166,12 @@ absl::Status LogFeed::FillResponse(const Poll& poll) const {
   }
   lock.unlock();
   for (const auto& update : updates) *response.add_updates() = *update;
+  if (partial_update != nullptr) {
+    response.set_segment_part(partial_update->segment().substr(offset, poll.max_segment_bytes));
+    response.mutable_cursor()->set_segment_offset(offset + poll.max_segment_bytes);
+  } else if (offset > 0) {
+    response.mutable_updates(0)->mutable_segment()->erase(0, offset);
+  }
   return absl::OkStatus();
 }
 

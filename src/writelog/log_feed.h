@@ -56,6 +56,7 @@ class LogFeed {
  private:
   struct Poll {
     pb::FeedCursor cursor;
+    size_t max_segment_bytes;
     LeaseTime arrival_time;
     pb::PollLogsResponse* response;
     PollCallback on_done;

@@ -9,6 +9,7 @@
 #include "util/parallel.h"
 #include "writelog/freshness_tracker.h"
 #include "writelog/log_cursor.h"
+#include "writelog/poll_transfer.h"
 #include "writelog/write_cost.h"
 
 namespace flashvec {
@@ -444,6 +445,7 @@ void PollingFollower::PollUntilStopped(const std::stop_token& stop_token) {
   pb::PollLogsRequest request;
   request.set_follower_id(follower_id_);
   request.set_reports_load(true);
+  PollTransfer transfer;
   bool has_poll_failed = true;
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
@@ -458,7 +460,9 @@ void PollingFollower::PollUntilStopped(const std::stop_token& stop_token) {
     lock.unlock();
 
     const LeaseTime send_time = GetLeaseTime();
-    const absl::StatusOr<pb::PollLogsResponse> response = client_.PollLogs(request, cancellation);
+    request.set_max_segment_bytes(transfer.max_segment_bytes());
+    absl::StatusOr<pb::PollLogsResponse> response = client_.PollLogs(request, cancellation);
+    transfer.FinishPoll(response, GetLeaseTime() - send_time);
     has_poll_failed = !response.ok() && !cancellation.stop_requested();
     if (has_poll_failed) {
       RecordDisconnection();

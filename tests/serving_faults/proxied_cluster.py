@@ -8,6 +8,7 @@ import shutil
 import socket
 import socketserver
 import threading
+import time
 
 import pyarrow.fs
 
@@ -30,6 +31,9 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                         return
                     if self.server.refuses_uploads and data.startswith(b"PUT "):
                         return
+                    self.server.byte_count += len(data)
+                    if self.server.bytes_per_second:
+                        time.sleep(len(data) / self.server.bytes_per_second)
                     destinations[source].sendall(data)
 
 
@@ -38,6 +42,10 @@ class TcpProxy(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
     refuses_uploads = False
+    # Limits each connection.
+    bytes_per_second = None
+    # Of both directions.
+    byte_count = 0
 
     def __init__(self, target_address):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
@@ -62,6 +70,17 @@ def stop_forwarding(proxies):
     finally:
         for proxy in proxies:
             proxy.forwarding_event.set()
+
+
+@contextlib.contextmanager
+def open_controller_proxy(cluster, node_name):
+    """Restarts the node, which then reaches the only controller through the returned proxy."""
+    with TcpProxy(cluster.read_config()["cluster"]["controllers"][0]) as proxy:
+        cluster.kill(node_name)
+        with (cluster.directory / node_name / "config.toml").open("a") as config:
+            config.write(f'\n[cluster]\ncontrollers = ["{proxy.address}"]\n')
+        cluster.restart(node_name)
+        yield proxy
 
 
 class ProxiedCluster(Cluster):

@@ -4,8 +4,8 @@
 //   offset  0  u32  payload bytes
 //           4  u8   FrameType
 //           5  u8   absl::StatusCode of a reply
-//           6  u16  method of a request; in a reply, 0 or kNotRetryableFlag
-//           8  u64  call id
+//           6  u16  method of a request; 0 or kNotRetryableFlag in a reply, 0 or kProgressFlag in a
+//           hello 8  u64  call id
 //          16  u32  load word of the server; see load_word.h
 //
 // The client's first frame is kHello. It may send requests without waiting for the answer.
@@ -48,6 +48,9 @@ inline constexpr std::string_view kProtocolName = "flashvec/1 ";
 inline constexpr size_t kFrameHeaderBytes = 20;
 // The error of a reply is a result of MarkNotRetryable.
 inline constexpr MethodNumber kNotRetryableFlag = 1;
+// The client asks for a kPong every few milliseconds while the bytes of a large frame arrive, since
+// its pings wait behind that frame.
+inline constexpr MethodNumber kProgressFlag = 1;
 
 struct ConnectionLimits {
   // Of one payload, in either direction. Sending a larger one fails that call with

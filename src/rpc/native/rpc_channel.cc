@@ -157,7 +157,7 @@ class RpcChannel::Session::Link : public Connection {
 void RpcChannel::Session::Connect() {
   std::optional<asio::ssl::context>& tls_context = security_->tls().client_context;
   link_ = std::make_shared<Link>(shared_from_this(), tls_context ? &*tls_context : nullptr);
-  link_->SendFrame({.type = FrameType::kHello},
+  link_->SendFrame({.type = FrameType::kHello, .method = kProgressFlag},
                    absl::StrCat(kProtocolName, security_->GetToken(options_.role)));
   if (options_.is_expected_server) {
     identity_call_id_ = ++last_call_id_;

@@ -22,6 +22,8 @@ constexpr size_t kMaxUnchargedInputBytes = size_t{256} << 10;
 // for an incomplete transfer.
 constexpr Duration kLingerTime = std::chrono::seconds(1);
 constexpr Duration kTransferLingerTime = std::chrono::seconds(5);
+// Well below the silence after which a client considers the server failed.
+constexpr Duration kProgressInterval = std::chrono::milliseconds(5);
 // As the start of a native frame, these bytes would announce a hello of 541 MB. Any three
 // capital letters would exceed the limit too.
 constexpr std::string_view kHttp2PrefaceStart = "PRI ";
@@ -159,8 +161,15 @@ void ServerSession::OnOutputWritten() {
   std::ignore = socket().shutdown(asio::socket_base::shutdown_send, ignored);
 }
 
+void ServerSession::ReportProgress() {
+  const TimePoint now = Clock::now();
+  if (progress_time_ && now - *progress_time_ < kProgressInterval) return;
+  if (std::exchange(progress_time_, now)) SendFrame(CreateHeader(FrameType::kPong));
+}
+
 void ServerSession::OnBytesReceived() {
   has_received_bytes_ = true;
+  if (reports_progress_) ReportProgress();
   if (!roles_ && !http_) DetectHttpClient();
   if (http_) http_->HandleInput(TakeInput());
   if (roles_ && PeekInput().size() > kMaxUnchargedInputBytes) {
@@ -187,6 +196,7 @@ absl::StatusOr<RoleSet> ServerSession::Authenticate(std::string_view token) {
 }
 
 void ServerSession::OnFrame(const Frame& frame) {
+  progress_time_.reset();
   if (roles_) ChargeInput(*roles_, 0, charged_bytes_).IgnoreError();
   if (!roles_) {
     HandleHello(frame);
@@ -215,6 +225,7 @@ void ServerSession::HandleHello(const Frame& frame) {
     return;
   }
   roles_ = *roles;
+  reports_progress_ = (frame.header.method & kProgressFlag) != 0;
   SetMaxInputPayloadBytes(GetMaxRequestBytes(*roles));
   SendFrame(CreateHeader(FrameType::kPong));
 }

@@ -87,6 +87,7 @@ class ServerSession : public Connection {
   void OnClosed(const absl::Status& reason) override;
 
   void DetectHttpClient();
+  void ReportProgress();
   void HandleHello(const Frame& frame);
   absl::StatusOr<const RpcMethod*> AdmitRequest(MethodNumber number, RoleSet roles) const;
   FrameHeader CreateHeader(FrameType type, CallId id = kNoCallId) const;
@@ -106,6 +107,10 @@ class ServerSession : public Connection {
   bool is_counted_as_client_ = false;
   // Of the native protocol's incomplete frame.
   size_t charged_bytes_ = 0;
+  // Whether the hello had kProgressFlag, and when the incomplete frame started or was last
+  // reported.
+  bool reports_progress_ = false;
+  std::optional<TimePoint> progress_time_;
   // Set by Drain: the native calls that were unanswered then, and when a call was last running.
   std::vector<CallId> draining_call_ids_;
   std::optional<TimePoint> last_busy_time_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <type_traits>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -38,12 +39,15 @@ struct TimedCall {
 };
 
 void FailAtDeadline(const std::shared_ptr<TimedCall>& timed_call, asio::io_context& context,
-                    TimePoint deadline) {
+                    TimePoint deadline, bool is_read) {
   timed_call->timer = std::make_unique<asio::steady_timer>(context, deadline);
-  timed_call->timer->async_wait([timed_call](const asio::error_code& error) {
+  timed_call->timer->async_wait([timed_call, is_read](const asio::error_code& error) {
     if (error) return;
-    timed_call->call.Fail(absl::DeadlineExceededError(
-        "the write log has not answered within the timeout; a write may still take effect"));
+    timed_call->call.Fail(
+        is_read ? absl::UnavailableError(
+                      "this node has not read the write log within half of the timeout")
+                : absl::DeadlineExceededError("the write log has not answered within the timeout; "
+                                              "a write may still take effect"));
   });
 }
 
@@ -82,8 +86,11 @@ void WriteService::AcceptCall(const Handler& handler, asio::io_context& context,
   call.start_timer = [=, &context, arrival_time = Clock::now()](uint32_t timeout_us) {
     Duration timeout = std::chrono::microseconds(timeout_us);
     if (timeout_us == 0 || timeout > kDefaultTimeout) timeout = kDefaultTimeout;
-    const TimePoint deadline = std::min(transport_deadline, arrival_time + timeout);
-    asio::post(context, [=, &context] { FailAtDeadline(timed_call, context, deadline); });
+    TimePoint deadline = std::min(transport_deadline, arrival_time + timeout);
+    // Only this node may be cut off from the store, so the caller keeps the time to ask another.
+    constexpr bool kIsRead = std::is_same_v<Response, v1::GetRevisionResponse>;
+    if (kIsRead) deadline -= (deadline - arrival_time) / 2;
+    asio::post(context, [=, &context] { FailAtDeadline(timed_call, context, deadline, kIsRead); });
     return deadline;
   };
   call.on_done = [this, &context, timed_call,

@@ -1,0 +1,69 @@
+"""Writes, `get` and `get_revision` leave a node that has failed or is cut off."""
+
+import contextlib
+import time
+
+import numpy as np
+
+import flashvec
+from harness import wait_until
+from harness.exports import build_export
+from serving_faults.proxied_cluster import (
+    ProxiedCluster,
+    TcpProxy,
+    open_controller_proxy,
+    stop_forwarding,
+)
+
+TOKENS = {role: f"{role}-secret-5f1c9a7e3b" for role in ("query", "write", "admin", "cluster")}
+
+
+def build_index(cluster):
+    vectors = np.random.default_rng(1).normal(size=(500, 8)).astype(np.float32)
+    build_export(cluster, "items", range(len(vectors)), vectors)
+
+
+def list_addresses(cluster):
+    return cluster.read_config()["cluster"]["native_addresses"]
+
+
+def test_client_with_only_a_write_token_discovers_other_nodes(start_cluster):
+    settings = {f"security.{role}_token": token for role, token in TOKENS.items()}
+    cluster = start_cluster(nodes=3, workers=1, settings=settings)
+    build_index(cluster)
+    with flashvec.Client(list_addresses(cluster)[0], write_token=TOKENS["write"]) as client:
+        client.delete("items", [0], timeout=60)
+        # A client lists the nodes every 2 s, and does not expose the result.
+        time.sleep(5)
+        cluster.kill("node0")
+        assert client.delete("items", [1], timeout=5) == 2
+
+
+def test_calls_leave_the_backend_of_a_load_balancer_that_is_cut_off(tmp_path):
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(ProxiedCluster(tmp_path, nodes=3, workers=1))
+        controller_proxy = stack.enter_context(open_controller_proxy(cluster, "node0"))
+        build_index(cluster)
+        first_address, second_address, _ = list_addresses(cluster)
+        load_balancer = stack.enter_context(TcpProxy(first_address))
+        writer, revision_reader, row_reader = (
+            stack.enter_context(flashvec.Client(load_balancer.address, discover_nodes=False))
+            for _ in range(3)
+        )
+        assert writer.delete("items", [0], timeout=60) == 1
+        assert revision_reader.get_revision("items", timeout=60) == 1
+        assert row_reader.get("items", [7], timeout=60).found[0]
+
+        load_balancer.target = tuple(second_address.split(":"))
+        stack.enter_context(cluster.disconnect_store("node0"))
+        stack.enter_context(stop_forwarding([controller_proxy]))
+        assert revision_reader.get_revision("items", timeout=16) == 1
+        assert writer.delete("items", [1], timeout=60) == 2
+
+        def is_first_node_stale():
+            with contextlib.suppress(flashvec.UnavailableError):
+                return not cluster.connect("node0").get("items", [7], timeout=1).found[0]
+            return True
+
+        wait_until(is_first_node_stale)
+        assert not row_reader.get("items", [1], min_revision=2, timeout=20).found[0]
