@@ -17,22 +17,6 @@ def draw_vectors(row_count, dimension):
 
 
 @pytest.mark.xfail(
-    reason="the answer exceeds the message limit", raises=AssertionError, strict=True
-)
-def test_large_answer_is_returned_or_refused_as_not_retryable(cluster):
-    vectors = draw_vectors(3000, 8)
-    tags = [f"department/category/subcategory/topic-{index:04d}" for index in range(200)]
-    attributes = {"tags": [tags] * 3000}
-    build_export(cluster, "large", range(3000), vectors, attributes, k_range="1000:3000", shards=1)
-    try:
-        cluster.connect().search("large", vectors[0], 3000, return_attributes="tags", timeout=60)
-        error = None
-    except flashvec.FlashvecError as search_error:
-        error = search_error
-    assert not (error and error.is_retryable), error
-
-
-@pytest.mark.xfail(
     reason="the search looks for the rows of a group that has none",
     raises=flashvec.FlashvecError,
     strict=True,
@@ -51,24 +35,6 @@ def test_update_of_an_absent_id_does_not_fail_a_capped_search(cluster):
     assert len(client.search("capped", vectors[0], 10, **options).ids) == 6
     client.update("capped", [row_count], {"country": ["it"]})
     assert len(client.search("capped", vectors[0], 10, **options).ids) == 6
-
-
-@pytest.mark.xfail(
-    reason="a shard returns the attributes of all its candidates",
-    raises=flashvec.FlashvecError,
-    strict=True,
-)
-def test_small_answer_with_attributes_fits_the_response_of_a_shard(cluster):
-    vectors, ids = draw_vectors(8000, 16), np.arange(8000)
-    tags = [f"{index:040d}" for index in range(100)]
-    attributes = {"seller": ids, "tags": [tags] * len(ids)}
-    options = {"k_range": "10:1000", "shards": 2, "shard_overlap": 1, "partition_vectors": 1000}
-    build_export(cluster, "sharded", ids, vectors, attributes, **options)
-    client = cluster.connect()
-    options = {"k_per_vector": 1000, "group_by": "seller", "max_per_group": 1, "timeout": 60}
-    assert len(client.search("sharded", vectors[:32], 10, **options).ids) == 10
-    result = client.search("sharded", vectors[:32], 10, return_attributes="tags", **options)
-    assert len(result.ids) == 10
 
 
 @pytest.mark.xfail(

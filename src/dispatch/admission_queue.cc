@@ -12,9 +12,10 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// Replaces kMaxRunningWork for batch requests within kInteractiveTrafficGap of an interactive one.
-// Their planning and shared reads are not preempted, so each running one delays the interactive
-// requests. A thread that would otherwise be idle exceeds it; see StartThrottledRequest.
+// Replaces kMaxRunningWork for slices, and for batch requests within kInteractiveTrafficGap of an
+// interactive one. Their planning and shared reads are not preempted, so each running one delays
+// the interactive requests. A thread that would otherwise be idle exceeds it; see
+// StartThrottledRequest.
 constexpr Duration kMaxSharedBatchWork = microseconds(500);
 constexpr Duration kInteractiveTrafficGap = milliseconds(100);
 
@@ -55,6 +56,19 @@ absl::Status CreateStartTimeoutError(Duration max_wait) {
 
 AdmissionQueue::AdmissionQueue(EventLoop& loop)
     : loop_(loop), credit_(kMaxWaitShare, /*long_wait_weight=*/1) {}
+
+Task<absl::Status> AdmissionQueue::YieldToUrgentWork(Priority priority, TimePoint deadline) {
+  // It precedes any other ticket of the same request.
+  AdmissionTicket ticket(*this, priority, deadline - Duration(1));
+  ticket.is_slice_ = true;
+  ticket.ReserveTime(kSliceTime);
+  co_await loop_.SleepFor(Duration::zero());
+  ticket.SetWaiting(true);
+  StartWaitingTickets();
+  co_await ticket.started_.WaitUntil(deadline);
+  if (loop_.GetTime() < deadline) co_return absl::OkStatus();
+  co_return absl::DeadlineExceededError("the deadline passed between two parts of the request");
+}
 
 // Includes the requests with a slightly later deadline. A hedge or a retry would otherwise overtake
 // them, although they were admitted without the time for that.
@@ -115,7 +129,8 @@ Duration AdmissionTicket::EstimateWait() const {
 }
 
 bool AdmissionTicket::MayStartBehind(Duration work) const {
-  const bool is_shared = !IsInteractive() && queue_.loop_.GetTime() < queue_.shared_until_;
+  const bool is_shared =
+      is_slice_ || (!IsInteractive() && queue_.loop_.GetTime() < queue_.shared_until_);
   return work <= (is_shared ? kMaxSharedBatchWork : AdmissionQueue::kMaxRunningWork);
 }
 

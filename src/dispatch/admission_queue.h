@@ -46,8 +46,14 @@ class AdmissionQueue {
   static constexpr size_t kMaxWaitingCount = 1024;
   // Limits the bytes in flight: a request starts once it is behind this little work.
   static constexpr Duration kMaxRunningWork = std::chrono::milliseconds(16);
+  // About how long a request computes before it yields the thread.
+  static constexpr Duration kSliceTime = std::chrono::microseconds(400);
 
   explicit AdmissionQueue(EventLoop& loop);
+
+  // For work other than reading lists, before each slice of it. Lets the event loop run, and then
+  // waits like a request that starts. Returns DEADLINE_EXCEEDED once `deadline` has passed.
+  Task<absl::Status> YieldToUrgentWork(Priority priority, TimePoint deadline);
 
   // The time to finish all accepted interactive work.
   Duration GetLoad() const { return EstimateServiceTime(interactive_bytes_); }
@@ -149,6 +155,8 @@ class AdmissionTicket {
   const AdmissionQueue::Position position_;
   Signal started_;
   bool is_waiting_ = false;
+  // That of YieldToUrgentWork.
+  bool is_slice_ = false;
   // A query that has not yet chosen its lists.
   bool is_unplanned_query_ = false;
   // Set by AdmitQueuedQuery.

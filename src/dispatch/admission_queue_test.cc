@@ -57,6 +57,26 @@ TEST_F(AdmissionQueueTest, AbsorbsABurstAndRefusesTheRestOnArrival) {
               IsError(StatusCode::kResourceExhausted, "overloaded"));
 }
 
+TEST_F(AdmissionQueueTest, ASliceWaitsForMoreUrgentWorkOrForAnIdleThread) {
+  for (const Priority priority : {Priority::kInteractive, Priority::kBatch}) {
+    const TimePoint deadline = simulator_.GetTime() + seconds(1);
+    AddQueries(2, Priority::kInteractive, milliseconds(20));
+    const auto first_slice = queue_.YieldToUrgentWork(priority, deadline);
+    const auto second_slice = queue_.YieldToUrgentWork(priority, deadline);
+    simulator_.RunFor(milliseconds(1));
+    EXPECT_TRUE(first_slice.IsRunning());
+
+    queue_.StartThrottledRequest();
+    simulator_.RunFor(milliseconds(1));
+    EXPECT_FALSE(first_slice.IsRunning());
+    EXPECT_TRUE(second_slice.IsRunning());
+
+    requests_.clear();
+    simulator_.RunFor(milliseconds(1));
+    EXPECT_FALSE(second_slice.IsRunning());
+  }
+}
+
 TEST_F(AdmissionQueueTest, ShortensTheQueueOnlyDuringASustainedOverload) {
   for (int burst = 0; burst < 10; ++burst) EXPECT_GE(CountAdmittedQueries(20), 11);
   CountAdmittedQueries(500);

@@ -156,7 +156,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
             },
         .sampler = &sampler_,
         .store = &store,
-        .store_pool = &store_pool_};
+        .store_pools = {&interactive_store_pool_, &batch_store_pool_}};
     ASSIGN_OR_RETURN(threads_, ServingThread::StartGroup(thread_options, options_.thread_count));
     return absl::OkStatus();
   }
@@ -258,7 +258,8 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   // `state_` for other threads: the listeners must be bound before the state can register them.
   std::atomic<NodeState*> published_state_ = nullptr;
   std::unique_ptr<NodeState> state_;
-  ThreadPool store_pool_{kStoreThreadCount};
+  ThreadPool interactive_store_pool_{kStoreThreadCount};
+  ThreadPool batch_store_pool_{kStoreThreadCount};
   std::vector<std::unique_ptr<ServingThread>> threads_;
 
   ThreadPool http_pool_{kHttpThreadCount};

@@ -26,13 +26,14 @@ class TaskScanner {
     reductions_.AddList(list);
   }
 
-  // Sets the outputs of `output`, which may be `task`.
-  void Finish(const ShardTask& task, ShardTask& output) {
+  // Sets the outputs of `output`, which may be `task`. Its tuples are incomplete if they have over
+  // `max_tuple_bytes`.
+  void Finish(const ShardTask& task, ShardTask& output, size_t max_tuple_bytes = SIZE_MAX) {
     scanner_.Finish(output.result);
     if (task.NeedsStatistics()) {
       scanner_.ComputeStatistics(task.lists, output.result, output.statistics);
     }
-    collector_.CollectTuples(output.result.ids, output.tuples);
+    collector_.CollectTuples(output.result.ids, output.tuples, max_tuple_bytes);
     reductions_.CollectReductions(output.result, output.distance_reductions);
   }
 

@@ -36,7 +36,8 @@ void TupleCollector::AddList(std::span<const char> list) {
   bytes_.insert(bytes_.end(), list.data() + layout.ids_offset, list.data() + layout.required_bytes);
 }
 
-void TupleCollector::CollectTuples(std::span<const uint64_t> ids, TupleVector& tuples) const {
+void TupleCollector::CollectTuples(std::span<const uint64_t> ids, TupleVector& tuples,
+                                   size_t max_bytes) const {
   tuples.Clear();
   if (column_indices_.empty()) return;
   struct Location {
@@ -55,7 +56,7 @@ void TupleCollector::CollectTuples(std::span<const uint64_t> ids, TupleVector& t
     id_table.FindIds(list.entry_count, get_id,
                      [&](uint32_t entry, size_t index) { locations[index] = {list_index, entry}; });
   }
-  for (size_t i = 0; i < locations.size(); ++i) {
+  for (size_t i = 0; i < locations.size() && tuples.bytes.size() <= max_bytes; ++i) {
     if (i % kPrefetchBatchSize == 0) {
       for (const auto [list_index, entry] :
            std::span(locations).subspan(i) | std::views::take(kPrefetchBatchSize)) {

@@ -23,7 +23,9 @@ class TupleCollector {
   void AddList(std::span<const char> list);
 
   // Overwrites `tuples` with one tuple for each of the distinct `ids`, which are in the lists.
-  void CollectTuples(std::span<const uint64_t> ids, TupleVector& tuples) const;
+  // Stops after the tuple that exceeds `max_bytes` in total.
+  void CollectTuples(std::span<const uint64_t> ids, TupleVector& tuples,
+                     size_t max_bytes = SIZE_MAX) const;
 
   // Ends the scan, and frees the memory of an unusually large one.
   void ReleaseLists();

@@ -8,6 +8,8 @@
 #include <absl/strings/str_cat.h>
 #include <asio/write.hpp>
 
+#include "rpc/retryable.h"
+
 namespace flashvec {
 namespace {
 
@@ -123,8 +125,9 @@ absl::Status Connection::SendMessage(const FrameHeader& header,
                                      const google::protobuf::MessageLite& message) {
   const size_t payload_bytes = message.ByteSizeLong();
   if (payload_bytes > limits_.max_message_bytes) {
-    return absl::ResourceExhaustedError(absl::StrCat(
-        "a message of ", payload_bytes, " bytes exceeds the limit of ", limits_.max_message_bytes));
+    return MarkNotRetryable(absl::ResourceExhaustedError(
+        absl::StrCat("a message of ", payload_bytes, " bytes exceeds the limit of ",
+                     limits_.max_message_bytes)));
   }
   if (char* output = AppendFrame(header, payload_bytes)) {
     message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output));

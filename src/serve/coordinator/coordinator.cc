@@ -7,6 +7,7 @@
 #include <absl/strings/str_format.h>
 
 #include "rpc/query_vectors.h"
+#include "rpc/retryable.h"
 #include "serve/coordinator/audited_answer.h"
 #include "serve/coordinator/query_executor.h"
 #include "serve/coordinator/query_forwarder.h"
@@ -25,6 +26,14 @@ constexpr Duration kVersionPollInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxForwardedVersionWait = std::chrono::milliseconds(2);
 constexpr Duration kBlockCopyTimeout = std::chrono::milliseconds(500);
 constexpr Duration kTimingScanTimeout = std::chrono::milliseconds(100);
+
+// That of indexing the excluded ids, and of ranking the list groups for each vector.
+Duration EstimateStartTime(const v1::SearchRequest& request) {
+  constexpr Duration kTimePerExcludedId = std::chrono::nanoseconds(30);
+  constexpr Duration kTimePerVector = std::chrono::microseconds(100);
+  return request.exclude_ids_size() * kTimePerExcludedId +
+         static_cast<int64_t>(GetVectorCount(request)) * kTimePerVector;
+}
 
 void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {
   response.Clear();
@@ -96,6 +105,9 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   }
   CO_ASSIGN_OR_RETURN(query.attribute_columns,
                       FindAttributeColumns(version.manifest(), query.request));
+  query.returned_columns.assign(
+      query.attribute_columns.end() - query.request.return_attributes_size(),
+      query.attribute_columns.end());
   CO_ASSIGN_OR_RETURN(query.filter, query.pinned.CompileFilter(query.request.filter()));
   if (query.request.skip_search()) {
     WriteZeroResponse(query.pinned, query.request.k(), query.response);
@@ -115,6 +127,21 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
 }
 
 Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
+  absl::Status status = co_await ExecutePlan(query, may_forward);
+  // The scans return the attributes of all candidates, which may be far more than the answer's.
+  if (query.has_oversized_scan && query.CanLookUpAttributes()) {
+    query.has_oversized_scan = false;
+    query.looks_up_attributes = true;
+    query.attribute_columns.resize(query.attribute_columns.size() - query.returned_columns.size());
+    status = co_await ExecutePlan(query, /*may_forward=*/false);
+  }
+  if (!query.has_oversized_scan) co_return status;
+  co_return MarkNotRetryable(absl::ResourceExhaustedError(
+      "the candidates of one vector in one shard exceed the limit of 16 MiB with their values of "
+      "group_by or return_attributes; lower k, exclude fewer ids or raise max_per_group"));
+}
+
+Task<absl::Status> Coordinator::ExecutePlan(Query& query, bool may_forward) {
   CO_RETURN_IF_ERROR(query.admission.status);
   AdmissionTicket ticket(context_.admission, query.priority, query.deadline);
   const Task<absl::Status> admission = query.copies_blocks
@@ -125,7 +152,9 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
 
   const VersionData& version = query.pinned.data();
   const auto plan = plans_.AcquireObject();
-  plan->Start(version.GetRoutingData(), CreateRequestSpec(query));
+  const auto start_plan = [&] { plan->Start(version.GetRoutingData(), CreateRequestSpec(query)); };
+  CO_RETURN_IF_ERROR(co_await offloader().RunComputation(start_plan, query.priority, query.deadline,
+                                                         EstimateStartTime(query.request)));
   // The first vector locates a request.
   const QueryPlan& first_plan = plan->GetVectorPlan(0);
   const uint64_t region = CombineHashes(version.shard_ids().front(), first_plan.region());
@@ -139,7 +168,6 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     if (status) co_return *status;
   }
 
-  const auto advance_plan = [&plan] { plan->Advance(); };
   while (plan->step() != QueryPlan::Step::kDone) {
     CO_RETURN_IF_ERROR(CheckRankingLimit(*plan, query));
     if (query.filter != nullptr && !plan->tasks().empty()) {
@@ -152,18 +180,11 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     }
     const bool is_routing = plan->step() == QueryPlan::Step::kScoreGroups;
     CO_RETURN_IF_ERROR(co_await executor.RunStep());
-    if (std::ranges::any_of(plan->tasks(),
-                            [](const ShardTask* task) { return IsLongTask(*task); })) {
-      CO_RETURN_IF_ERROR(co_await searcher_.offloader().RunComputation(advance_plan, query.priority,
-                                                                       query.deadline));
-    } else {
-      advance_plan();
-    }
     query.timer.EndPhase(is_routing ? v1::SEARCH_PHASE_ROUTING : v1::SEARCH_PHASE_MERGE);
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(CheckDepthLimit(*plan, query));
-  executor.WriteResponse();
+  CO_RETURN_IF_ERROR(co_await executor.WriteResponse());
   if (plan->IsBelowTarget()) context_.counters.RecordEvent(Event::kImpreciseAnswer);
   // The client spreads the region's queries over its candidates, so each one stands for that many.
   const Duration service_time = context_.admission.EstimateServiceTime(

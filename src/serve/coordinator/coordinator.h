@@ -19,6 +19,8 @@ class Coordinator {
  public:
   explicit Coordinator(ShardSearcher& searcher) : searcher_(searcher) {}
 
+  ComputationOffloader& offloader() { return searcher_.offloader(); }
+
   SearchTask Search(Query query);
   // Pins the version and the revision of `query`. A node that is behind the client waits briefly.
   Task<absl::Status> WaitForVersion(Query& query);
@@ -27,6 +29,7 @@ class Coordinator {
   Task<absl::Status> AnswerQuery(Query& query);
   absl::Status PinVersion(Query& query) const;
   Task<absl::Status> ExecuteQuery(Query& query, bool may_forward);
+  Task<absl::Status> ExecutePlan(Query& query, bool may_forward);
   Task<> CopyBlocks(Query query);
   Task<> RunTimingScan(Query query);
 

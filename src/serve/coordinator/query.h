@@ -31,10 +31,19 @@ struct Query {
   static constexpr Duration kReplyMargin = std::chrono::microseconds(200);
 
   ShardScope CreateScope(uint32_t shard) const {
-    return {.pinned = pinned,
-            .shard = shard,
-            .deadline = deadline - kReplyMargin,
-            .priority = priority};
+    ShardScope scope = {.pinned = pinned,
+                        .shard = shard,
+                        .deadline = deadline - kReplyMargin,
+                        .priority = priority};
+    // The limit would only fail work that needs no message.
+    if (!CanLookUpAttributes()) scope.max_tuple_bytes = SIZE_MAX;
+    return scope;
+  }
+
+  // Whether the scans return attributes that lookups could provide instead.
+  bool CanLookUpAttributes() const {
+    return !returned_columns.empty() && !looks_up_attributes &&
+           pinned.data().manifest().has_id_index();
   }
 
   // A node is usually only milliseconds behind. The wait leaves the client time for another node.
@@ -81,8 +90,14 @@ struct Query {
   std::unique_ptr<const CodeFilter> filter;
   // Set by LoadUpdatedRows.
   std::shared_ptr<UpdatedRows> updated_rows;
-  // The indices of the request's `group_by`, if it has one, and then of its `return_attributes`.
+  // The indices of the request's `return_attributes`.
+  std::vector<uint32_t> returned_columns;
+  // Those that the scans return: that of `group_by`, if any, and then `returned_columns`, unless
+  // the query `looks_up_attributes`.
   std::vector<uint32_t> attribute_columns;
+  bool looks_up_attributes = false;
+  // Set if the response of a scan was too large for a message.
+  bool has_oversized_scan = false;
   // Those among the results of its scans so far.
   absl::flat_hash_set<uint64_t> hidden_ids;
   // A scan that runs after the query's refusal, only to update the ScanTimeEstimator.

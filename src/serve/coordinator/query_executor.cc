@@ -8,7 +8,10 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_format.h>
 
-#include "index/attributes/attribute_values.h"
+#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/attribute_tuple.h"
+#include "rpc/retryable.h"
+#include "serve/coordinator/answer_attributes.h"
 #include "serve/coordinator/updated_rows.h"
 #include "serve/coordinator/written_rows.h"
 #include "serve/delta/version_delta.h"
@@ -23,8 +26,20 @@ constexpr double kMaxMissingShare = 0.1;
 // Queries that wait for the scores of a failed shard must not keep all others from starting.
 constexpr Duration kMaxScoringReservation = std::chrono::milliseconds(50);
 
-// The results of one bundle fit in a message with their statistics and group keys.
-constexpr size_t kMaxBundleResultCount = 2 * kMaxCappedDepth;
+// The results of one bundle fit in a message with their statistics and group keys. If their other
+// attributes do not, the query looks those up instead.
+size_t GetMaxBundleResultCount(const Query& query) {
+  // An id, a distance, an error, a reduction, a list index and a measured share.
+  size_t result_bytes = 28;
+  if (query.request.max_per_group() > 0) {
+    const pb::AttributeColumn& column = query.pinned.data().codec().ToProto().attributes(
+        static_cast<int>(query.attribute_columns.front()));
+    const bool is_string = GetColumnType(column) == KeyType::kString;
+    result_bytes += 2 + (is_string ? kMaxAttributeStringBytes : sizeof(int64_t));
+  }
+  // The rest is for the statistics of the lists.
+  return ConnectionLimits().max_message_bytes / 8 * 7 / result_bytes;
+}
 
 // `message` is a pb::ShardRequest or a pb::FurtherTask.
 void WriteTaskInput(const ShardTask& task, bool is_scan, auto& message) {
@@ -110,8 +125,29 @@ bool QueryExecutor::IsTaskLocal(const ShardTask& task) {
 }
 
 Task<absl::Status> QueryExecutor::RunStep() {
-  return plan_.step() == QueryPlan::Step::kSearchWrittenRows ? SearchWrittenRows()
-                                                             : RunShardTasks();
+  const absl::Status status = co_await (
+      plan_.step() == QueryPlan::Step::kSearchWrittenRows ? SearchWrittenRows() : RunShardTasks());
+  query_.has_oversized_scan = absl::IsResourceExhausted(status) && IsMarkedNotRetryable(status);
+  CO_RETURN_IF_ERROR(status);
+  // Another shard may have chosen its lists meanwhile.
+  EstimateComputationTime();
+  const auto advance_plan = [this] {
+    for (const ShardTask* task : plan_.tasks()) {
+      if (IsScanning()) RecordHiddenIds(*task, query_);
+    }
+    plan_.Advance();
+  };
+  co_return co_await searcher_.offloader().RunComputation(advance_plan, query_.priority,
+                                                          query_.deadline, computation_time_);
+}
+
+void QueryExecutor::EstimateComputationTime() {
+  Duration time{0};
+  for (const ShardTask* task : plan_.tasks()) time += EstimateTaskTime(*task);
+  for (const QueryPlan* plan : plan_.active_plans()) {
+    time += EstimateWrittenRowTime(plan->written_task().results.rows.size(), /*vector_count=*/0);
+  }
+  computation_time_ = std::max(computation_time_, time);
 }
 
 Task<absl::Status> QueryExecutor::SearchWrittenRows() {
@@ -119,10 +155,14 @@ Task<absl::Status> QueryExecutor::SearchWrittenRows() {
   CO_RETURN_IF_ERROR(co_await LoadUpdatedRows(searcher_, query_));
   std::vector<MemberIndex> members;
   std::vector<Task<absl::Status>> searches;
-  for (QueryPlan* plan : plan_.active_plans()) {
+  absl::Status status;
+  for (TimeSlice slice = CreateTimeSlice(); QueryPlan* plan : plan_.active_plans()) {
+    status = co_await slice.YieldIfExpired();
+    if (!status.ok()) break;
     searches.push_back(FindWrittenRows(searcher_, query_, plan->written_task(), members));
   }
-  CO_RETURN_IF_ERROR(co_await AwaitAll(std::move(searches)));
+  status.Update(co_await AwaitTasks(std::move(searches)));
+  CO_RETURN_IF_ERROR(status);
   for (const MemberIndex member : members) AddInvolvedMember(member);
   query_.timer.EndPhase(v1::SEARCH_PHASE_WRITTEN_ROWS);
   co_return absl::OkStatus();
@@ -131,11 +171,16 @@ Task<absl::Status> QueryExecutor::SearchWrittenRows() {
 Task<absl::Status> QueryExecutor::RunShardTasks() {
   TaskBundles local_bundles;
   TaskBundles remote_bundles;
+  TimeSlice slice = CreateTimeSlice();
+  // The shards of one vector are no more work than a plain query.
+  const bool has_slices = query_.request.vector_count() > 1;
   for (ShardTask* task : plan_.tasks()) {
+    if (has_slices) CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
     if (task->threshold && IsTaskLocal(*task)) CO_RETURN_IF_ERROR(co_await ScoreLocally(*task));
     const bool is_local = !task->threshold && IsTaskLocal(*task);
     AddToBundle(*task, is_local ? local_bundles : remote_bundles);
   }
+  EstimateComputationTime();
   std::vector<ScanDivision> divisions;
   if (IsScanning()) {
     CO_ASSIGN_OR_RETURN(divisions, AdmitLocalScans(local_bundles));
@@ -148,28 +193,30 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
     runs.push_back(RunLocalScans(local_bundles, std::move(divisions)));
   } else {
     for (const TaskBundle& bundle : local_bundles) {
-      for (ShardTask* task : bundle) runs.push_back(ScoreLocally(*task));
+      for (ShardTask* task : bundle) {
+        if (has_slices) CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
+        runs.push_back(ScoreLocally(*task));
+      }
     }
     query_.timer.EndPhase(v1::SEARCH_PHASE_ROUTING);
   }
   const Task<> release =
       IsScanning() || remote_bundles.empty() ? Task<>() : ReleaseTicketAfterDelay();
-  const absl::Status status = co_await AwaitAll(std::move(runs));
+  const absl::Status status = co_await AwaitTasks(std::move(runs));
   query_.timer.EndPhase(IsScanning() ? v1::SEARCH_PHASE_REMOTE_SCAN
                                      : v1::SEARCH_PHASE_REMOTE_ROUTING);
   for (const ShardTask* task : plan_.tasks()) {
     if (!IsScanning()) break;
     query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
-    RecordHiddenIds(*task, query_);
   }
   co_return status;
 }
 
 void QueryExecutor::AddToBundle(ShardTask& task, TaskBundles& bundles) const {
-  const auto accepts_task = [&task](const TaskBundle& bundle) {
+  const auto accepts_task = [&](const TaskBundle& bundle) {
     size_t result_count = task.limit;
     for (const ShardTask* other : bundle) result_count += other->limit;
-    return bundle.front()->shard == task.shard && result_count <= kMaxBundleResultCount;
+    return bundle.front()->shard == task.shard && result_count <= GetMaxBundleResultCount(query_);
   };
   // The tasks of one vector share no list.
   TaskBundle* bundle = query_.request.vector_count() > 1
@@ -209,7 +256,9 @@ Task<absl::Status> QueryExecutor::RunRemotely(const TaskBundle& bundle) {
         absl::StrFormat("the response of shard %d has %d further_responses for %d tasks",
                         task.shard, response.further_responses_size(), bundle.size()));
   }
+  TimeSlice slice = CreateTimeSlice();
   for (int i = 0; i < response.further_responses_size(); ++i) {
+    CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
     CO_RETURN_IF_ERROR(ReadTaskOutput(response.further_responses(i), is_scan, *bundle[i + 1]));
   }
   co_return ReadTaskOutput(response, is_scan, *bundle.front());
@@ -239,7 +288,7 @@ Task<absl::Status> QueryExecutor::RunLocalScans(const TaskBundles& bundles,
   for (size_t i = 0; i < bundles.size(); ++i) {
     scans.push_back(ScanWithStallHedge(bundles[i], std::move(divisions[i])));
   }
-  const absl::Status status = co_await AwaitAll(std::move(scans));
+  const absl::Status status = co_await AwaitTasks(std::move(scans));
   query_.timer.EndLocalScans();
   // The ticket still has the bytes of any lists that another replica sent or scanned.
   ticket_.ReleaseBytes();
@@ -286,24 +335,24 @@ void QueryExecutor::AddReadCost(const ReadCost& cost) {
   total.set_drive_bytes_read(total.drive_bytes_read() + cost.byte_count);
 }
 
-void QueryExecutor::WriteResponse() {
+Task<absl::Status> QueryExecutor::WriteResponse() {
   const std::span<const uint64_t> ids = plan_.GetIds();
   const std::span<const float> distances = plan_.GetDistances();
   v1::SearchResponse& response = query_.response;
   query_.pinned.DescribeAnswer(response);
   response.mutable_ids()->Assign(ids.begin(), ids.end());
   response.mutable_distances()->Assign(distances.begin(), distances.end());
-  const std::vector<uint32_t>& columns = query_.attribute_columns;
-  for (size_t i = query_.request.group_by().empty() ? 0 : 1; i < columns.size(); ++i) {
-    v1::AttributeValues& values = *response.add_attributes() = CreateAttributeValues(
-        query_.pinned.data().codec().ToProto().attributes(static_cast<int>(columns[i])));
-    for (const uint64_t id : ids) AppendAttributeValue(plan_.attributes().GetKey(id, i), values);
+  if (query_.looks_up_attributes) {
+    CO_RETURN_IF_ERROR(co_await LookUpAnswerAttributes(searcher_, query_));
+  } else if (!query_.returned_columns.empty()) {
+    CO_RETURN_IF_ERROR(co_await CopyAnswerAttributes(searcher_, plan_, query_));
   }
   response.set_is_below_target(plan_.IsBelowTarget());
   response.mutable_cost()->set_lists_scanned(plan_.CountScannedLists());
   response.mutable_cost()->set_node_count(involved_members_.size());
   query_.timer.EndPhase(v1::SEARCH_PHASE_MERGE);
   query_.timer.WritePhaseTimes(*response.mutable_cost());
+  co_return absl::OkStatus();
 }
 
 }  // namespace flashvec

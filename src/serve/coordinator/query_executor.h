@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "dispatch/time_slice.h"
 #include "index/query/request_plan.h"
 #include "serve/coordinator/query.h"
 #include "serve/shard/shard_searcher.h"
@@ -18,11 +19,11 @@ class QueryExecutor {
   // Whether the current step's task for `shard` would run on this thread.
   bool IsShardLocal(uint32_t shard);
 
-  // Fills the outputs of the current step's tasks.
+  // Fills the outputs of the current step's tasks, and advances the plan.
   Task<absl::Status> RunStep();
 
   // Sets the query's response from the finished plan.
-  void WriteResponse();
+  Task<absl::Status> WriteResponse();
 
  private:
   // Tasks of one shard that run together, and so read a shared list once.
@@ -30,9 +31,17 @@ class QueryExecutor {
   using TaskBundles = absl::InlinedVector<TaskBundle, 8>;
 
   bool IsScanning() const { return plan_.step() == QueryPlan::Step::kScanLists; }
+  TimeSlice CreateTimeSlice() const {
+    return {context_.admission, query_.priority, query_.CreateScope(0).deadline};
+  }
+  Task<absl::Status> AwaitTasks(std::vector<Task<absl::Status>> tasks) const {
+    return ComputationOffloader::AwaitTasks(std::move(tasks), computation_time_);
+  }
   bool IsTaskLocal(const ShardTask& task);
   Task<absl::Status> SearchWrittenRows();
   Task<absl::Status> RunShardTasks();
+  // Raises `computation_time_` to that of the current step.
+  void EstimateComputationTime();
   void AddToBundle(ShardTask& task, TaskBundles& bundles) const;
   Task<absl::Status> RunRemotely(const TaskBundle& bundle);
   Task<absl::Status> ScoreLocally(ShardTask& task);
@@ -50,6 +59,8 @@ class QueryExecutor {
   Query& query_;
   RequestPlan& plan_;
   AdmissionTicket& ticket_;
+  // Of the longest step so far, because later ones merge its results again.
+  Duration computation_time_{0};
   absl::InlinedVector<MemberIndex, 16> involved_members_ = {kLocalMember};
 };
 

@@ -100,18 +100,11 @@ Task<absl::StatusOr<v1::GetResponse>> AnswerGet(Coordinator& coordinator, ShardS
     *response.add_attributes() = CreateAttributeValues(column);
   }
   size_t byte_count = 0;
-  while (response.found_size() < request.ids_size()) {
-    const auto ids = std::span<const uint64_t>(request.ids()).subspan(response.found_size());
-    CO_ASSIGN_OR_RETURN(const auto rows,
-                        co_await LookUpRows(searcher, query.CreateScope(0),
-                                            ids.first(std::min(ids.size(), kMaxLookupIdCount))));
-    for (const std::optional<DecodedRow>& row : rows) {
-      byte_count += AppendRow(row, response);
-      if (byte_count >= kMaxResponseBytes) co_return response;
-    }
-    // Written rows need no I/O, during which other requests would run.
-    co_await loop.SleepFor(Duration::zero());
-  }
+  const auto append_row = [&](const std::optional<DecodedRow>& row) {
+    byte_count += AppendRow(row, response);
+    return byte_count < kMaxResponseBytes;
+  };
+  CO_RETURN_IF_ERROR(co_await VisitRows(searcher, query.CreateScope(0), request.ids(), append_row));
   co_return response;
 }
 

@@ -19,19 +19,13 @@ namespace flashvec {
 namespace {
 
 constexpr Duration kCachingTimeout = std::chrono::seconds(5);
-// More rows take over a millisecond.
-constexpr size_t kMaxInlineRowCount = 10'000;
 constexpr size_t kPrefetchDistance = 8;
 constexpr size_t kMaxPrefetchedBytes = 8 * kCacheLineBytes;
 
 Task<absl::Status> RunForRows(ShardSearcher& searcher, const Query& query, size_t row_count,
                               absl::FunctionRef<void()> computation) {
-  if (row_count > kMaxInlineRowCount) {
-    co_return co_await searcher.offloader().RunComputation(computation, query.priority,
-                                                           query.deadline);
-  }
-  computation();
-  co_return absl::OkStatus();
+  return searcher.offloader().RunComputation(computation, query.priority, query.deadline,
+                                             EstimateWrittenRowTime(row_count, /*vector_count=*/1));
 }
 
 bool IsRemoved(const Query& query, uint64_t id) {
@@ -110,8 +104,9 @@ Task<absl::Status> LoadUpdatedRows(ShardSearcher& searcher, Query& query) {
       co_await RunForRows(searcher, query, query.filter->lookup_count(), find_cached_rows));
 
   updated.lacks_rows = true;
+  const size_t max_id_count = GetMaxLookupIdCount(query.pinned.data().codec());
   for (std::span<const uint64_t> rest = missing_ids; !rest.empty();) {
-    const std::span batch = rest.first(std::min(rest.size(), kMaxLookupIdCount));
+    const std::span batch = rest.first(std::min(rest.size(), max_id_count));
     rest = rest.subspan(batch.size());
     const std::vector<uint64_t> ids = updated.table->FindRows(batch, updated.rows);
     if (!ids.empty()) CO_RETURN_IF_ERROR(co_await ReadRows(searcher, query, ids));
@@ -150,16 +145,30 @@ Task<absl::Status> SearchUpdatedRows(ShardSearcher& searcher, const Query& query
   CO_RETURN_IF_ERROR(co_await RunForRows(searcher, query, rows.size(), find_matches));
   const RowReductionScorer scorer(query.pinned.data().codec(), request.query(),
                                   request.request_vectors());
-  for (const auto& [neighbor, row] : matches) {
-    results.rows.push_back(neighbor);
-    if (!request.request_vectors().empty()) {
-      results.distance_reductions[row->id] =
-          scorer.ComputeReduction(row->GetVector(), neighbor.distance);
+  const ShardScope scope = query.CreateScope(0);
+  // Concurrent searches share `results`.
+  WrittenRowResults own_results;
+  size_t tuple_bytes = 0;
+  const auto add_results = [&] {
+    for (const auto& [neighbor, row] : matches) {
+      own_results.rows.push_back(neighbor);
+      if (!request.request_vectors().empty()) {
+        own_results.distance_reductions[row->id] =
+            scorer.ComputeReduction(row->GetVector(), neighbor.distance);
+      }
+      if (request.attribute_columns().empty() || tuple_bytes > scope.max_tuple_bytes) continue;
+      tuple_bytes +=
+          (own_results.tuples[row->id] = CreateResultTuple(
+               row->id, row->GetTuple(), /*row_revision=*/0, request, query.pinned.delta->updates))
+              .size();
     }
-    if (request.attribute_columns().empty()) continue;
-    results.tuples[row->id] = CreateResultTuple(row->id, row->GetTuple(), /*row_revision=*/0,
-                                                request, query.pinned.delta->updates);
-  }
+  };
+  CO_RETURN_IF_ERROR(co_await searcher.offloader().RunComputation(
+      add_results, query.priority, query.deadline,
+      EstimateWrittenRowTime(matches.size(), query.request.vector_count()) +
+          EstimateAttributeTime(scope.data().codec(), query.attribute_columns, matches.size())));
+  CO_RETURN_IF_ERROR(scope.CheckTupleBytes(tuple_bytes));
+  AppendResults(std::move(own_results), results);
   co_return absl::OkStatus();
 }
 

@@ -131,7 +131,10 @@ Task<absl::Status> FindWrittenRows(ShardSearcher& searcher, const Query& query,
     rows.clear();
     CO_RETURN_IF_ERROR(co_await SearchAllShards(searcher, query, request, task.results, members));
     for (Neighbor& row : rows) row.distance += offset;
-    std::ranges::sort(rows);
+    const auto sort_rows = [&rows] { std::ranges::sort(rows); };
+    CO_RETURN_IF_ERROR(co_await searcher.offloader().RunComputation(
+        sort_rows, query.priority, query.deadline,
+        EstimateWrittenRowTime(rows.size(), /*vector_count=*/0)));
     const bool is_truncated = rows.size() >= limit;
     if (is_truncated) rows.resize(limit);
     const size_t denied_count = std::erase_if(rows, [&](const Neighbor& row) {

@@ -19,8 +19,20 @@ namespace {
 
 using ServingThreads = std::vector<std::unique_ptr<ServingThread>>;
 
+// A search fails by itself at its deadline, unless a helper thread is computing for it.
+constexpr Duration kMaxDeadlineDelay = std::chrono::milliseconds(1);
+
+Task<> FailAfterDeadline(EventLoop& loop, TimePoint deadline, ServerCall& call) {
+  if (deadline == TimePoint::max()) co_return;
+  Signal timer(loop);
+  co_await timer.WaitUntil(deadline + kMaxDeadlineDelay);
+  call.Fail(absl::DeadlineExceededError("the deadline passed during a long computation"));
+}
+
 template <typename Response>
-Task<> ReplyWhenFinished(Task<absl::StatusOr<Response>> task, std::shared_ptr<ServerCall> call) {
+Task<> ReplyWhenFinished(EventLoop& loop, TimePoint deadline, Task<absl::StatusOr<Response>> task,
+                         std::shared_ptr<ServerCall> call) {
+  const Task<> timeout = FailAfterDeadline(loop, deadline, *call);
   const absl::StatusOr<Response> response = co_await task;
   response.ok() ? call->Reply(*response) : call->Fail(response.status());
 }
@@ -67,10 +79,16 @@ RpcMethod CreateMethod(pb::NodeMethod number, Role role, const ServingThreads& t
       return call.Fail(status);
     }
     const auto shared_call = std::make_shared<ServerCall>(std::move(call));
-    TaskGroup& tasks = threads[index]->requests();
-    const TaskId id = tasks.AddTask(ReplyWhenFinished(
-        handle(*threads[index], std::move(request), shared_call->deadline()), shared_call));
-    shared_call->SetCancelCallback([&tasks, id] { tasks.CancelTask(id); });
+    ServingThread& thread = *threads[index];
+    EventLoop& loop = thread.searcher().context().loop;
+    TimePoint deadline = TimePoint::max();
+    if constexpr (std::is_same_v<Request, v1::SearchRequest>) {
+      deadline = ComputeDeadline(request, shared_call->deadline(), loop.GetTime());
+    }
+    const TaskId id = thread.requests().AddTask(ReplyWhenFinished(
+        loop, deadline, handle(thread, std::move(request), shared_call->deadline()), shared_call));
+    shared_call->SetCancelCallback(
+        [&thread, id] { thread.searcher().offloader().CancelTask(thread.requests(), id); });
   };
   return {static_cast<MethodNumber>(number), role, start_task};
 }

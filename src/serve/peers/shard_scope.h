@@ -6,6 +6,8 @@
 #include "dispatch/admission_queue.h"
 #include "flashvec/internal/peer.pb.h"
 #include "index/attributes/code_filter.h"
+#include "rpc/native/frame.h"
+#include "rpc/retryable.h"
 #include "serve/state/serving_view.h"
 #include "serve/state/version_data.h"
 
@@ -51,10 +53,19 @@ struct ShardScope {
     return {};
   }
 
+  // Returns RESOURCE_EXHAUSTED, which is not retryable, above `max_tuple_bytes`.
+  absl::Status CheckTupleBytes(size_t byte_count) const {
+    if (byte_count <= max_tuple_bytes) return absl::OkStatus();
+    return MarkNotRetryable(absl::ResourceExhaustedError(
+        "the attributes of the candidates exceed the limit of a message"));
+  }
+
   const PinnedVersion& pinned;
   uint32_t shard = 0;
   TimePoint deadline;
   Priority priority = Priority::kInteractive;
+  // For the attributes of the results of one call. The default is that of a message.
+  size_t max_tuple_bytes = ConnectionLimits().max_message_bytes;
 };
 
 }  // namespace flashvec

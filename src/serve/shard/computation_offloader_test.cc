@@ -74,6 +74,29 @@ TEST_F(ComputationOffloaderTest, AnInteractiveComputationDoesNotWaitForBatchComp
   EXPECT_THAT(computed_ids_, ElementsAre(2));
 }
 
+TEST_F(ComputationOffloaderTest, AnInteractiveComputationDoesNotWaitForAHugeOne) {
+  blocking_task_ = offloader_.RunComputation(wait_for_release_, Priority::kInteractive,
+                                             TimePoint::max(), 2 * kMaxSharedQueueTime);
+  WaitForTask(RecordComputation(1, Priority::kInteractive, hours(1)));
+  EXPECT_THAT(computed_ids_, ElementsAre(1));
+}
+
+TEST_F(ComputationOffloaderTest, ACancellationWaitsForTheComputationWithoutBlockingTheLoop) {
+  const auto compute_twice = [this]() -> Task<> {
+    (co_await offloader_.RunComputation(wait_for_release_, Priority::kBatch, TimePoint::max()))
+        .IgnoreError();
+    co_await RecordComputation(1, Priority::kBatch, hours(1));
+  };
+  TaskGroup tasks;
+  offloader_.CancelTask(tasks, tasks.AddTask(compute_twice()));
+  WaitForTask(RecordComputation(2, Priority::kInteractive, hours(1)));
+
+  ReleaseBlockingComputation();
+  WaitForTask(RecordComputation(3, Priority::kBatch, hours(2)));
+  EXPECT_EQ(tasks.GetRunningCount(), 0);
+  EXPECT_THAT(computed_ids_, ElementsAre(2, 3));
+}
+
 TEST_F(ComputationOffloaderTest, StartsTheEarliestDeadlineFirst) {
   StartBlockingComputation(Priority::kBatch);
   std::vector<Task<>> tasks;
@@ -131,9 +154,9 @@ TEST_F(ComputationOffloaderTest, OnlyWaitingInteractiveComputationsCountAsLoad) 
 
 TEST_F(ComputationOffloaderTest, TheRepetitionOfAScanInADeniedRegionIsLong) {
   ShardTask task{.lists = std::vector<ListId>(1000), .limit = 20'000};
-  EXPECT_FALSE(IsLongTask(task));
+  EXPECT_LE(EstimateTaskTime(task), kMaxInlineTime);
   task.estimates_errors = true;
-  EXPECT_TRUE(IsLongTask(task));
+  EXPECT_GT(EstimateTaskTime(task), kMaxInlineTime);
 }
 
 }  // namespace

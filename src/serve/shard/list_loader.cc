@@ -1,6 +1,7 @@
 #include "serve/shard/list_loader.h"
 
 #include <algorithm>
+#include <deque>
 #include <iterator>
 
 #include <absl/cleanup/cleanup.h>
@@ -18,6 +19,12 @@ constexpr size_t kProgressReportBytes = size_t{64} << 10;
 // One read in this many is timed, for the same reason. It is coprime with the reads of a poll, of
 // which the first is not prefetched.
 constexpr int kScanTimeSampleInterval = 13;
+
+// The bytes that a part scans beyond the first scan of each list, which the drive reader limits.
+constexpr size_t kMaxPartBytes = size_t{1} << 20;
+constexpr size_t kMaxPendingPartCount = 4;
+// The drive reader orders the delivery of this many cached bytes among the other batches.
+constexpr size_t kMaxCachedSliceBytes = size_t{2} << 20;
 
 // Delays the replies behind it by 4 ms at 1 Gbit/s.
 constexpr size_t kFetchChunkBytes = size_t{512} << 10;
@@ -100,25 +107,32 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
     sampled_scan_time += Clock::now() - scan_start_time;
     ++sample_count;
   };
+  const size_t list_bytes = version.codec().list_bytes();
+  const size_t slice_count = kMaxCachedSliceBytes / list_bytes + 1;
+  size_t cached_index = 0;
+  const auto deliver_cached_slice = [&] {
+    const TimePoint scan_start_time = Clock::now();
+    const size_t end_index = std::min(cached_index + slice_count, cached_lists.size());
+    while (cached_index < end_index) {
+      const auto& [index, list] = cached_lists[cached_index++];
+      const bool is_last = cached_index == end_index;
+      deliver_list(index, *list, is_last ? std::string_view() : *cached_lists[cached_index].second);
+    }
+    result.cost.scan_time += Clock::now() - scan_start_time;
+    if (unreported_bytes == 0) return;
+    ticket.CompleteBytes(std::exchange(unreported_bytes, 0), context_.loop.GetTime());
+  };
   Signal batch_finished(context_.loop);
   absl::Status status;
   const auto on_done = [&](absl::Status batch_status, const ReadCost& cost) {
     status = std::move(batch_status);
     result.cost = cost;
-    const TimePoint scan_start_time = Clock::now();
-    for (size_t i = 0; status.ok() && i < cached_lists.size(); ++i) {
-      const auto& [index, list] = cached_lists[i];
-      const bool is_last = i + 1 == cached_lists.size();
-      deliver_list(index, *list, is_last ? std::string_view() : *cached_lists[i + 1].second);
-    }
     result.cost.scan_time =
-        Clock::now() - scan_start_time +
         sampled_scan_time * delivered_count / std::max<int64_t>(sample_count, 1);
-    if (unreported_bytes > 0) ticket.CompleteBytes(unreported_bytes, context_.loop.GetTime());
+    if (status.ok()) deliver_cached_slice();
     batch_finished.Notify();
   };
 
-  const size_t list_bytes = version.codec().list_bytes();
   const bool is_batch = scope.priority == Priority::kBatch;
   CO_ASSIGN_OR_RETURN(
       const DriveReader::BatchId batch_id,
@@ -128,13 +142,47 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
            .deadline = scope.deadline + (is_batch ? kBatchReadDeadlineOffset : Duration()),
            .on_read = on_read,
            .on_done = on_done,
-           .cached_bytes = cached_lists.size() * list_bytes}));
+           .cached_bytes = std::min(cached_lists.size(), slice_count) * list_bytes}));
   const absl::Cleanup cancel_batch = [&] { context_.drive_reader->Cancel(batch_id); };
   if (!co_await batch_finished.WaitUntil(scope.deadline)) {
     co_return absl::DeadlineExceededError("the lists were not read before the deadline");
   }
   CO_RETURN_IF_ERROR(status);
+  while (cached_index < cached_lists.size()) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.admission.YieldToUrgentWork(scope.priority, scope.deadline));
+    deliver_cached_slice();
+  }
   context_.counters.RecordEvent(Event::kListCacheHit, cached_lists.size());
+  co_return result;
+}
+
+Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadListsInParts(
+    ShardScope scope, std::span<const ListId> ids, AdmissionTicket& ticket,
+    ListConsumer consume_list, absl::FunctionRef<size_t(size_t)> get_scan_count) {
+  const size_t list_bytes = scope.data().codec().list_bytes();
+  ReadResult result;
+  std::deque<Task<absl::StatusOr<ReadResult>>> parts;
+  for (size_t end = 0; end < ids.size() || !parts.empty();) {
+    while (end < ids.size() && parts.size() < kMaxPendingPartCount) {
+      const size_t begin = end;
+      const size_t max_end = std::min(ids.size(), begin + kMaxPartListCount);
+      for (size_t byte_count = 0; end < max_end && byte_count < kMaxPartBytes; ++end) {
+        byte_count += (get_scan_count(end) - 1) * list_bytes;
+      }
+      const auto consume_part = [&consume_list, begin](size_t index, std::string_view list,
+                                                       std::string_view next_data) {
+        consume_list(begin + index, list, next_data);
+      };
+      parts.push_back(ReadLists(scope, ids.subspan(begin, end - begin), ticket, consume_part));
+    }
+    CO_ASSIGN_OR_RETURN(const ReadResult part, co_await parts.front());
+    parts.pop_front();
+    result.cost.read_count += part.cost.read_count;
+    result.cost.byte_count += part.cost.byte_count;
+    result.cost.scan_time += part.cost.scan_time;
+    std::ranges::copy(part.missing_ids, std::back_inserter(result.missing_ids));
+  }
   co_return result;
 }
 

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "serve/shard/stall_detector.h"
 #include "serve/shard/thread_context.h"
 
@@ -40,9 +42,18 @@ class ListLoader {
   Task<absl::StatusOr<ReadResult>> ReadLists(ShardScope scope, std::span<const ListId> ids,
                                              AdmissionTicket& ticket, ListConsumer consume_list);
 
+  // ReadLists for lists of which `consume_list` scans each `get_scan_count(index)` times. A few
+  // parts are in flight at a time, which bounds the work in a turn of the event loop, and the reads
+  // that other queries find pending.
+  Task<absl::StatusOr<ReadResult>> ReadListsInParts(
+      ShardScope scope, std::span<const ListId> ids, AdmissionTicket& ticket,
+      ListConsumer consume_list, absl::FunctionRef<size_t(size_t)> get_scan_count);
+
   // Delivers lists from another node, and adds them to the cache.
   Task<absl::Status> FetchLists(ShardScope scope, std::span<const ListId> ids,
                                 ListConsumer consume_list);
+
+  static constexpr size_t kMaxPartListCount = 4096;
 
  private:
   ThreadContext& context_;

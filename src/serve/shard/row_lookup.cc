@@ -1,5 +1,6 @@
 #include "serve/shard/row_lookup.h"
 
+#include <algorithm>
 #include <chrono>
 #include <future>
 #include <map>
@@ -8,6 +9,8 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/attribute_tuple.h"
 #include "index/id_index/id_pages.h"
 #include "serve/delta/delta_follower.h"
 #include "storage/objects/version_files.h"
@@ -16,6 +19,8 @@
 namespace flashvec {
 namespace {
 
+constexpr size_t kMaxLookupIdCount = 128;
+constexpr size_t kMaxLookupBytes = size_t{4} << 20;
 constexpr Duration kStorePollInterval = std::chrono::microseconds(200);
 
 // The indices of the lookups that need each page.
@@ -24,6 +29,16 @@ using PageConsumer = absl::FunctionRef<void(ListId, std::string_view page)>;
 
 Task<absl::Status> ReadPagesFromStore(ThreadContext& context, ShardScope scope,
                                       std::span<const ListId> ids, PageConsumer consume_page) {
+  if (ids.empty()) co_return absl::OkStatus();
+  // These reads are not in the admission queue, or a slow store would look like an overload.
+  const auto priority_index = static_cast<size_t>(scope.priority);
+  DeadlineSemaphore::Permit permit(context.store_reads[priority_index],
+                                   std::min(ids.size(), ThreadContext::kMaxStoreReadCount));
+  const TimePoint start_time = context.loop.GetTime();
+  const Duration max_wait = GetUsableTime(scope.priority, scope.deadline - start_time);
+  if (!co_await permit.AcquireUntil(start_time + max_wait)) {
+    co_return CreateStartTimeoutError(max_wait);
+  }
   std::vector<std::future<absl::StatusOr<std::string>>> pages;
   // A read that has not started is skipped once this task has ended.
   const auto version =
@@ -37,7 +52,7 @@ Task<absl::Status> ReadPagesFromStore(ThreadContext& context, ShardScope scope,
           return ReadLists(*store, (*data)->manifest(), (*data)->codec(), id, /*list_count=*/1);
         });
     pages.push_back(read.get_future());
-    context.options.store_pool->PostTask(std::move(read));
+    context.options.store_pools[priority_index]->PostTask(std::move(read));
   }
   for (size_t i = 0; i < ids.size(); ++i) {
     while (pages[i].wait_for(Duration::zero()) != std::future_status::ready) {
@@ -131,6 +146,15 @@ Task<absl::Status> RunLookup(ShardSearcher& searcher, ShardScope scope, const Sh
 
 }  // namespace
 
+size_t GetMaxLookupIdCount(const Codec& codec) {
+  size_t row_bytes = codec.dimension() * sizeof(float);
+  for (const pb::AttributeColumn& column : codec.ToProto().attributes()) {
+    row_bytes +=
+        (IsListColumn(column) ? kMaxAttributeListSize : 1) * (kMaxAttributeStringBytes + 2);
+  }
+  return std::min(kMaxLookupIdCount, kMaxLookupBytes / row_bytes);
+}
+
 Task<absl::StatusOr<pb::ShardResponse>> AnswerRowLookup(ShardSearcher& searcher, ShardScope scope,
                                                         const pb::ShardRequest& request) {
   pb::ShardResponse response;
@@ -198,6 +222,21 @@ Task<absl::StatusOr<std::vector<std::optional<DecodedRow>>>> LookUpRows(
     rows[i] = std::move(row);
   }
   co_return rows;
+}
+
+Task<absl::Status> VisitRows(ShardSearcher& searcher, ShardScope scope,
+                             std::span<const uint64_t> ids,
+                             absl::FunctionRef<bool(const std::optional<DecodedRow>&)> visit_row) {
+  AdmissionQueue& admission = searcher.context().admission;
+  const size_t max_id_count = GetMaxLookupIdCount(scope.data().codec());
+  while (!ids.empty()) {
+    CO_RETURN_IF_ERROR(co_await admission.YieldToUrgentWork(scope.priority, scope.deadline));
+    const std::span part = ids.first(std::min(ids.size(), max_id_count));
+    ids = ids.subspan(part.size());
+    CO_ASSIGN_OR_RETURN(const auto rows, co_await LookUpRows(searcher, scope, part));
+    if (!std::ranges::all_of(rows, visit_row)) break;
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace flashvec

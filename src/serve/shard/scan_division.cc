@@ -74,7 +74,12 @@ std::optional<ScanPart> ChooseHelper(Dispatcher& dispatcher, const ShardScope& s
 }  // namespace
 
 size_t ScanDivision::CountLocalLists(std::span<ShardTask* const> tasks) const {
-  return parts.empty() ? SharedLists(tasks).ids().size() : local_lists.size();
+  if (!parts.empty()) return local_lists.size();
+  // Finding the shared ones among more would block the thread.
+  constexpr size_t kMaxSortedCount = 8192;
+  size_t count = 0;
+  for (const ShardTask* task : tasks) count += task->lists.size();
+  return count > kMaxSortedCount ? count : SharedLists(tasks).ids().size();
 }
 
 ScanDivision DivideScan(ThreadContext& context, const ShardScope& scope,

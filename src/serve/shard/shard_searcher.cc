@@ -1,12 +1,22 @@
 #include "serve/shard/shard_searcher.h"
 
+#include <optional>
+
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
 
+#include "dispatch/time_slice.h"
 #include "index/query/shared_lists.h"
 #include "serve/state/local_shard.h"
 
 namespace flashvec {
+namespace {
+
+// Scoring a list against this many vectors of a request takes about as long as one scan of it.
+constexpr size_t kVectorsPerScan = 4;
+constexpr Duration kSortTimePerList = std::chrono::nanoseconds(100);
+
+}  // namespace
 
 GroupSet ShardSearcher::FindGroups(const ShardScope& scope, std::span<const GroupId> ids) const {
   GroupSet groups;
@@ -45,12 +55,8 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
     task.ScoreBlocks(scope.data().codec(), scope.data().probe_model().proto().redundancy_penalty(),
                      query, groups.blocks);
   };
-  if (IsLongTask(task)) {
-    CO_RETURN_IF_ERROR(
-        co_await offloader_.RunComputation(score_blocks, scope.priority, scope.deadline));
-  } else {
-    score_blocks();
-  }
+  CO_RETURN_IF_ERROR(co_await offloader_.RunComputation(score_blocks, scope.priority,
+                                                        scope.deadline, EstimateTaskTime(task)));
   if (task.threshold) task.SelectLists();
   co_return absl::OkStatus();
 }
@@ -69,12 +75,22 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     if (tasks.size() > 1) return;
     GetScanTimeEstimator(scope.data().codec(), *tasks.front()).AddSample(sample);
   };
+  const Codec& codec = scope.data().codec();
   absl::InlinedVector<ObjectPool<TaskScanner>::Lease, 1> scanners;
-  for (const ShardTask* task : tasks) {
+  int64_t list_count = 0;
+  for (TimeSlice slice(context_.admission, scope.priority, scope.deadline);
+       const ShardTask* task : tasks) {
+    CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
     const TaskScanner* sibling = scanners.empty() ? nullptr : &*scanners.front();
-    scanners.emplace_back(scanners_.AcquireObject())->Reset(scope.data().codec(), *task, sibling);
+    scanners.emplace_back(scanners_.AcquireObject())->Reset(codec, *task, sibling);
+    list_count += std::ssize(task->lists);
   }
-  const SharedLists lists(tasks);
+  std::optional<SharedLists> shared_lists;
+  const auto share_lists = [&] { shared_lists.emplace(tasks); };
+  CO_RETURN_IF_ERROR(
+      co_await offloader_.RunComputation(share_lists, scope.priority, scope.deadline,
+                                         (tasks.size() > 1 ? list_count : 0) * kSortTimePerList));
+  const SharedLists& lists = shared_lists.value();
   const auto scan_list = [&](size_t index, std::string_view list, std::string_view next_data) {
     for (const uint32_t i : lists.GetScanIndices(index)) {
       scanners[i]->Scan(list, std::exchange(next_data, {}));
@@ -86,6 +102,13 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     CO_ASSIGN_OR_RETURN(read.cost, co_await divided_scanner_.ScanLists(
                                        scope, tasks.front()->vector, std::move(division),
                                        scanners.front()->shard_scanner(), ticket));
+  } else if (const size_t vector_count = tasks.front()->request_vectors.size() / codec.dimension();
+             vector_count > 0 || lists.ids().size() > ListLoader::kMaxPartListCount) {
+    const auto get_scan_count = [&](size_t index) {
+      return lists.GetScanIndices(index).size() + vector_count / kVectorsPerScan;
+    };
+    CO_ASSIGN_OR_RETURN(read, co_await lists_.ReadListsInParts(scope, lists.ids(), ticket,
+                                                               scan_list, get_scan_count));
   } else {
     CO_ASSIGN_OR_RETURN(read, co_await lists_.ReadLists(scope, lists.ids(), ticket, scan_list));
   }
@@ -97,28 +120,29 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     };
     CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_fetched_list));
   }
+  size_t tuple_bytes = 0;
+  TimeSlice slice(context_.admission, scope.priority, scope.deadline);
   for (size_t i = 0; i < tasks.size(); ++i) {
+    CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
     ShardTask& task = *tasks[i];
+    const Duration estimated_time =
+        EstimateTaskTime(task) + EstimateAttributeTime(codec, task.attribute_columns, task.limit);
     const auto select_results = [&](ShardTask& output) {
       const TimePoint start_time = Clock::now();
-      scanners[i]->Finish(task, output);
+      scanners[i]->Finish(task, output, scope.max_tuple_bytes - tuple_bytes);
       const Duration duration = Clock::now() - start_time;
       if (task.NeedsStatistics()) selection_time += duration;
       read.cost.scan_time += duration;
     };
-    if (IsLongTask(task) || is_divided) {
+    if (estimated_time > kMaxInlineTime || is_divided) {
       // A hedge may write the output of `task` meanwhile.
       ShardTask output;
       const auto select_output = [&] { select_results(output); };
-      if (IsLongTask(task)) {
-        CO_RETURN_IF_ERROR(
-            co_await offloader_.RunComputation(select_output, scope.priority, scope.deadline));
-      } else {
-        select_output();
-      }
+      CO_RETURN_IF_ERROR(co_await offloader_.RunComputation(select_output, scope.priority,
+                                                            scope.deadline, estimated_time));
       if (scanners[i]->shard_scanner().LacksEntries()) {
         divided_scanner_.RecordLackOfEntries();
-        ticket.ExtendReading(task.lists.size() * scope.data().codec().list_bytes());
+        ticket.ExtendReading(task.lists.size() * codec.list_bytes());
         co_return co_await ScanLists(scope, tasks, ticket);
       }
       task.result = std::move(output.result);
@@ -129,6 +153,7 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
       select_results(task);
     }
     scanners[i]->ReleaseEntries();
+    CO_RETURN_IF_ERROR(scope.CheckTupleBytes(tuple_bytes += task.tuples.bytes.size()));
     context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   }
   co_return read.cost;

@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "dispatch/time_slice.h"
 #include "serve/delta/delta_follower.h"
 #include "serve/shard/row_lookup.h"
 
@@ -118,7 +119,7 @@ void WriteCandidates(const ShardTask& task, pb::ShardResponse& response) {
   for (const auto share : task.eligible_shares) response.add_eligible_shares(share);
 }
 
-void WriteScanOutput(const ShardTask& task, pb::ShardResponse& response) {
+void WriteScanOutput(ShardTask& task, pb::ShardResponse& response) {
   response.mutable_ids()->Assign(task.result.ids.begin(), task.result.ids.end());
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
@@ -128,7 +129,7 @@ void WriteScanOutput(const ShardTask& task, pb::ShardResponse& response) {
                                                 first_list_indices.end());
   response.mutable_measured_shares()->Assign(measured_shares.begin(), measured_shares.end());
   response.mutable_rejected_counts()->Assign(rejected_counts.begin(), rejected_counts.end());
-  if (!task.attribute_columns.empty()) response.set_attribute_tuples(task.tuples.bytes);
+  if (!task.attribute_columns.empty()) response.set_attribute_tuples(std::move(task.tuples.bytes));
   response.mutable_distance_reductions()->Assign(task.distance_reductions.begin(),
                                                  task.distance_reductions.end());
 }
@@ -159,9 +160,11 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
     outputs.push_back(response.add_further_responses());
   }
   std::vector<ShardTask*> scans;
+  TimeSlice slice(searcher.context().admission, scope.priority, scope.deadline);
   for (size_t i = 0; i < tasks.size(); ++i) {
     scans.push_back(&tasks[i]);
     if (tasks[i].groups.empty()) continue;
+    CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
     CO_RETURN_IF_ERROR(co_await searcher.ScoreGroups(scope, tasks[i].vector, tasks[i]));
     for (const ListId id : tasks[i].lists) outputs[i]->add_list_ids(id.Pack());
     if (!is_scan) WriteCandidates(tasks[i], *outputs[i]);
@@ -178,7 +181,10 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   ticket.StartReading(byte_count);
   CO_ASSIGN_OR_RETURN(const ReadCost cost,
                       co_await searcher.ScanLists(scope, scans, ticket, std::move(division)));
-  for (size_t i = 0; i < tasks.size(); ++i) WriteScanOutput(tasks[i], *outputs[i]);
+  for (size_t i = 0; i < tasks.size(); ++i) {
+    if (i > 0) CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
+    WriteScanOutput(tasks[i], *outputs[i]);
+  }
   response.set_drive_reads(cost.read_count);
   response.set_drive_bytes_read(cost.byte_count);
   co_return response;
@@ -240,6 +246,11 @@ ResponseTask AnswerShardRequest(ShardSearcher& searcher, pb::NodeMethod method,
     co_return absl::UnavailableError(
         absl::StrFormat("the node does not hold shard %d of version %d of index \"%s\"",
                         request.shard(), request.version(), request.index()));
+  }
+  // Scoring, lookups and written rows have no ticket of their own.
+  if (scope.priority == Priority::kBatch) {
+    CO_RETURN_IF_ERROR(
+        co_await searcher.context().admission.YieldToUrgentWork(scope.priority, deadline));
   }
   if (method == pb::NODE_METHOD_FETCH_GROUPS) {
     co_return SerializeGroups(searcher, scope, request);

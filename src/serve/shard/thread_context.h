@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 
 #include "dispatch/admission_queue.h"
 #include "dispatch/async/asio_event_loop.h"
+#include "dispatch/async/deadline_semaphore.h"
 #include "serve/audit/traffic_sampler.h"
 #include "serve/peers/peer_client.h"
 #include "serve/shard/group_cache.h"
@@ -27,17 +29,23 @@ struct ServingThreadOptions {
   TrafficSampler* sampler = nullptr;
   // For the pages of an id index that are not on the drives.
   ObjectStore* store = nullptr;
-  ThreadPool* store_pool = nullptr;
+  // By Priority.
+  std::array<ThreadPool*, 2> store_pools = {};
 };
 
 // What all requests of one serving thread use. Confined to that thread.
 struct ThreadContext {
+  static constexpr size_t kMaxStoreReadCount = 128;
+
   const ServingThreadOptions options;
   const std::unique_ptr<asio::io_context> io;
   const std::unique_ptr<DriveReader> drive_reader;
   AsioEventLoop loop{*io};
   ThreadCounters counters;
   AdmissionQueue admission{loop};
+  // By Priority.
+  std::array<DeadlineSemaphore, 2> store_reads = {DeadlineSemaphore(loop, kMaxStoreReadCount),
+                                                  DeadlineSemaphore(loop, kMaxStoreReadCount)};
   PeerClient peers{*io, loop, options.security, options.peer_channel, counters};
 };
 

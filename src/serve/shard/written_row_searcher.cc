@@ -12,11 +12,12 @@
 namespace flashvec {
 namespace {
 
-// A longer search continues on a helper thread, and lets other computations run after each slice.
-constexpr Duration kMaxInlineTime = std::chrono::milliseconds(2);
+// After kMaxInlineTime, a search continues on a helper thread, and lets other computations run
+// after each slice.
 constexpr Duration kSliceTime = std::chrono::milliseconds(5);
-// A search this close to its deadline stays on the serving thread, which would otherwise start
-// queries with later deadlines. Under overload, they would share the core until few finished.
+// An interactive search this close to its deadline stays on the serving thread, which would
+// otherwise start queries with later deadlines. Under overload, they would share the core until few
+// finished.
 constexpr Duration kMaxInlineRemainingTime = std::chrono::milliseconds(20);
 
 }  // namespace
@@ -43,6 +44,16 @@ std::string CreateResultTuple(uint64_t id, std::string_view row_tuple, uint64_t 
   return tuple;
 }
 
+void AppendResults(WrittenRowResults source, WrittenRowResults& results) {
+  results.rows.insert(results.rows.end(), source.rows.begin(), source.rows.end());
+  const auto merge_maps = [](auto& source_map, auto& map) {
+    if (map.size() < source_map.size()) map.swap(source_map);
+    map.merge(source_map);
+  };
+  merge_maps(source.tuples, results.tuples);
+  merge_maps(source.distance_reductions, results.distance_reductions);
+}
+
 Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSnapshot& rows,
                                                   const pb::ShardRequest& request,
                                                   const CodeFilter* filter,
@@ -66,7 +77,7 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
   const auto search_slice = [&] { search_for(kSliceTime); };
   for (search_for(kMaxInlineTime); !search->IsDone();) {
     const Duration remaining_time = scope.deadline - loop_.GetTime();
-    if (remaining_time <= kMaxInlineRemainingTime) {
+    if (scope.priority == Priority::kInteractive && remaining_time <= kMaxInlineRemainingTime) {
       search_for(remaining_time);
       if (search->IsDone()) break;
       co_return absl::DeadlineExceededError("the deadline passed in the search of written rows");
@@ -74,16 +85,29 @@ Task<absl::Status> WrittenRowSearcher::SearchRows(ShardScope scope, const RowSna
     CO_RETURN_IF_ERROR(
         co_await offloader_.RunComputation(search_slice, scope.priority, scope.deadline));
   }
-  const RowReductionScorer scorer(scope.data().codec(), request.query(), request.request_vectors());
-  search->VisitResults([&](float distance, const WrittenRow& row) {
-    results.rows.push_back({distance, row.id});
+  const Codec& codec = scope.data().codec();
+  const RowReductionScorer scorer(codec, request.query(), request.request_vectors());
+  // Concurrent searches share `results`.
+  WrittenRowResults own_results;
+  size_t tuple_bytes = 0;
+  const auto add_result = [&](float distance, const WrittenRow& row) {
+    own_results.rows.push_back({distance, row.id});
     if (!request.request_vectors().empty()) {
-      results.distance_reductions[row.id] = scorer.ComputeReduction(row.GetVector(), distance);
+      own_results.distance_reductions[row.id] = scorer.ComputeReduction(row.GetVector(), distance);
     }
-    if (request.attribute_columns().empty()) return;
-    results.tuples[row.id] = CreateResultTuple(row.id, row.GetTuple(), row.revision, request,
-                                               scope.pinned.delta->updates);
-  });
+    if (request.attribute_columns().empty() || tuple_bytes > scope.max_tuple_bytes) return;
+    tuple_bytes += (own_results.tuples[row.id] = CreateResultTuple(
+                        row.id, row.GetTuple(), row.revision, request, scope.pinned.delta->updates))
+                       .size();
+  };
+  const auto add_results = [&] { search->VisitResults(add_result); };
+  const size_t row_count = std::min<size_t>(request.limit(), scope.pinned.delta->written_count);
+  CO_RETURN_IF_ERROR(co_await offloader_.RunComputation(
+      add_results, scope.priority, scope.deadline,
+      EstimateWrittenRowTime(row_count, request.request_vectors_size() / codec.dimension()) +
+          EstimateAttributeTime(codec, request.attribute_columns(), row_count)));
+  CO_RETURN_IF_ERROR(scope.CheckTupleBytes(tuple_bytes));
+  AppendResults(std::move(own_results), results);
   co_return absl::OkStatus();
 }
 

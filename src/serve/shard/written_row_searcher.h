@@ -25,6 +25,8 @@ std::string CreateResultTuple(uint64_t id, std::string_view row_tuple, uint64_t 
                               const pb::ShardRequest& request,
                               std::span<const ColumnUpdates> updates);
 
+void AppendResults(WrittenRowResults source, WrittenRowResults& results);
+
 // Searches the written rows that this node holds, for its own queries and for other nodes'. Not
 // thread-safe.
 class WrittenRowSearcher {

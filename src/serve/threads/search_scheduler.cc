@@ -18,15 +18,6 @@ constexpr Duration kMaxSearchTimeout = std::chrono::minutes(1);
 // For a request without a priority.
 constexpr Duration kMaxInteractiveTimeout = std::chrono::milliseconds(250);
 
-TimePoint ComputeDeadline(const v1::SearchRequest& request, TimePoint transport_deadline,
-                          TimePoint now) {
-  Duration timeout = std::chrono::microseconds(request.timeout_us());
-  if (request.timeout_us() == 0) {
-    timeout = transport_deadline == TimePoint::max() ? kDefaultSearchTimeout : kMaxSearchTimeout;
-  }
-  return std::min(transport_deadline, now + std::min(timeout, kMaxSearchTimeout));
-}
-
 Priority GetPriority(const v1::SearchRequest& request, Duration timeout) {
   const bool is_batch = request.priority() == v1::PRIORITY_UNSPECIFIED
                             ? timeout > kMaxInteractiveTimeout
@@ -40,6 +31,15 @@ uint64_t EstimateListBytes(const v1::SearchCost& cost) {
 }
 
 }  // namespace
+
+TimePoint ComputeDeadline(const v1::SearchRequest& request, TimePoint transport_deadline,
+                          TimePoint now) {
+  Duration timeout = std::chrono::microseconds(request.timeout_us());
+  if (request.timeout_us() == 0) {
+    timeout = transport_deadline == TimePoint::max() ? kDefaultSearchTimeout : kMaxSearchTimeout;
+  }
+  return std::min(transport_deadline, now + std::min(timeout, kMaxSearchTimeout));
+}
 
 struct SearchScheduler::PendingSearch : QueuedQuery {
   SearchScheduler* receiver = nullptr;
@@ -92,8 +92,9 @@ SearchTask SearchScheduler::Search(v1::SearchRequest request, SearchOptions opti
     // The task has started by then: a context runs the handlers that one thread posts in order, and
     // none between TakeQuery and StartSearch.
     SearchScheduler* runner = group_->schedulers[search->thread_index];
-    asio::post(*runner->context_.io,
-               [runner, search] { runner->tasks_.CancelTask(search->task_id); });
+    asio::post(*runner->context_.io, [runner, search] {
+      runner->coordinator_.offloader().CancelTask(runner->tasks_, search->task_id);
+    });
   };
   if (!co_await finished.WaitUntil(search->GetStartDeadline())) {
     if (queue.RemoveQuery(*search)) {
