@@ -11,7 +11,7 @@ import flashvec
 from harness import wait_until
 from harness.exports import build_export
 from test_cloned_nodes import start_in_new_boot
-from test_known_issues_readiness import search_index, send_request
+from test_readiness import search_index, send_request
 
 
 def draw_mixture(row_count, dimension):

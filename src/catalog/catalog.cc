@@ -8,6 +8,7 @@
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
+#include "catalog/readiness.h"
 #include "catalog/record_migration.h"
 #include "catalog/records.h"
 #include "util/status_macros.h"
@@ -151,10 +152,10 @@ bool Catalog::IsNodeDraining(std::string_view node_id) const {
   return ContainsNode(cluster->draining_nodes(), node_id);
 }
 
-bool Catalog::IsReplicaReady(std::string_view node_id, uint64_t shard_id) const {
-  if (!IsNodeAvailable(node_id)) return false;
-  const pb::NodeRecord& node = *FindNode(node_id);
-  return HasLoadedItem(node, shard_id) && !IsShardDegraded(node, shard_id);
+bool Catalog::IsReplicaReady(std::string_view node_id, const pb::IndexRecord& index,
+                             uint64_t manifest_id, uint64_t shard_id) const {
+  return IsNodeAvailable(node_id) &&
+         CanServeShard(*FindNode(node_id), index, manifest_id, shard_id);
 }
 
 absl::StatusOr<Catalog> ReadCatalog(EtcdClient& etcd) {

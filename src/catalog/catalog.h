@@ -75,8 +75,9 @@ struct Catalog : CatalogRecords {
   // The same for nodes of release 0.5.0 or earlier. `action` completes "cannot".
   absl::Status CheckNodesAreUpgraded(std::string_view action) const;
   bool IsNodeDraining(std::string_view node_id) const;
-  // True if the node is available and holds an intact copy of the shard.
-  bool IsReplicaReady(std::string_view node_id, uint64_t shard_id) const;
+  // True if the node is available and CanServeShard holds for its record.
+  bool IsReplicaReady(std::string_view node_id, const pb::IndexRecord& index, uint64_t manifest_id,
+                      uint64_t shard_id) const;
 
   EtcdRevision revision = 0;
   std::map<std::string, CatalogEntry<pb::NodeRecord>, std::less<>> nodes;

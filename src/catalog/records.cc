@@ -203,23 +203,6 @@ bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id) {
   return std::ranges::binary_search(node.loaded_items(), item_id);
 }
 
-bool IsShardDegraded(const pb::NodeRecord& node, uint64_t shard_id) {
-  return std::ranges::binary_search(node.degraded_shards(), shard_id);
-}
-
-std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t version,
-                                        std::string_view node_id) {
-  const pb::VersionRecord& record = index.versions().at(version);
-  std::vector<uint64_t> items = {record.summary().manifest_checksum()};
-  for (const pb::ShardRecord& shard : record.shards()) {
-    const auto placement = index.placements().find(shard.id());
-    if (placement != index.placements().end() && ContainsNode(placement->second.nodes(), node_id)) {
-      items.push_back(shard.id());
-    }
-  }
-  return items;
-}
-
 pb::ErrorRecord ToErrorRecord(const absl::Status& status) {
   pb::ErrorRecord error;
   error.set_code(status.raw_code());

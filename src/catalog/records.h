@@ -59,12 +59,6 @@ bool HasReplaced(const pb::NodeRecord& record, const pb::NodeRecord& other);
 
 // `item_id` is a shard id, or the checksum of a manifest or denylist.
 bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id);
-bool IsShardDegraded(const pb::NodeRecord& node, uint64_t shard_id);
-
-// What `node_id` must load for `version`, which ListLoadedVersions returned: the manifest and the
-// shards whose `nodes` include it.
-std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t version,
-                                        std::string_view node_id);
 
 pb::ErrorRecord ToErrorRecord(const absl::Status& status);
 absl::Status FromErrorRecord(const pb::ErrorRecord& error);

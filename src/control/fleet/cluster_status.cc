@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "catalog/denylist_record.h"
+#include "catalog/readiness.h"
 #include "catalog/records.h"
 #include "catalog/version_lineage.h"
 #include "control/fleet/publication.h"
@@ -28,27 +29,45 @@ v1::VersionState GetVersionState(const pb::IndexRecord& index, uint64_t version)
   return v1::VERSION_STATE_STORED;
 }
 
-v1::ShardInfo DescribeShard(const pb::IndexRecord& index, const pb::ShardRecord& shard,
-                            const Catalog& catalog) {
+v1::ShardInfo DescribeShard(const pb::IndexRecord& index, uint64_t version,
+                            const pb::ShardRecord& shard, const Catalog& catalog) {
   v1::ShardInfo info;
   info.set_list_bytes(shard.list_bytes());
   const auto placement = index.placements().find(shard.id());
   if (placement == index.placements().end()) return info;
   *info.mutable_assigned_nodes() = placement->second.nodes();
   for (const std::string& node_id : ListReplicaNodes(placement->second)) {
-    if (catalog.IsReplicaReady(node_id, shard.id())) info.add_ready_nodes(node_id);
+    if (catalog.IsReplicaReady(node_id, index, GetManifestId(index, version), shard.id())) {
+      info.add_ready_nodes(node_id);
+    }
   }
   return info;
 }
 
 bool HasLoadedEverything(const pb::NodeRecord& node, const pb::IndexRecord& index) {
-  if (HasDenylistObject(index) && !HasLoadedItem(node, GetDenylistObject(index).checksum())) {
+  if (HasDenylistObject(index) && !IsItemReady(node, GetDenylistObject(index).checksum())) {
     return false;
   }
   return std::ranges::all_of(ListLoadedVersions(index), [&](uint64_t version) {
-    return std::ranges::all_of(ListRequiredItems(index, version, node.id()),
-                               [&](uint64_t item_id) { return HasLoadedItem(node, item_id); });
+    return AreItemsReady(node, ListRequiredItems(index, version, node.id()));
   });
+}
+
+// A shard that several versions share counts once, for the most urgent one.
+uint32_t CountReadyShards(const std::string& node_id, const pb::IndexRecord& index,
+                          const Catalog& catalog) {
+  uint32_t ready_count = 0;
+  std::set<uint64_t> visited_ids;
+  for (const uint64_t version : ListLoadedVersions(index)) {
+    for (const pb::ShardRecord& shard : index.versions().at(version).shards()) {
+      const auto placement = index.placements().find(shard.id());
+      ready_count +=
+          placement != index.placements().end() && HasReplicaOn(placement->second, node_id) &&
+          visited_ids.insert(shard.id()).second &&
+          catalog.IsReplicaReady(node_id, index, GetManifestId(index, version), shard.id());
+    }
+  }
+  return ready_count;
 }
 
 bool IsUnreachable(const pb::NodeRecord& node, const Catalog& catalog) {
@@ -57,12 +76,15 @@ bool IsUnreachable(const pb::NodeRecord& node, const Catalog& catalog) {
 }
 
 // Returns why the shard stays on its retiring nodes, unless it is only being loaded.
-absl::Status FindReplicaFailure(uint64_t manifest_id, uint64_t shard_id,
-                                const pb::ShardPlacement& placement, const Catalog& catalog) {
+absl::Status FindReplicaFailure(const pb::IndexRecord& index, uint64_t manifest_id,
+                                uint64_t shard_id, const pb::ShardPlacement& placement,
+                                const Catalog& catalog) {
   std::string down_node_id;
   bool is_loading = false;
+  std::vector<uint64_t> item_ids = ListVersionItems(index, manifest_id);
+  item_ids.push_back(shard_id);
   for (const std::string& node_id : placement.nodes()) {
-    if (catalog.IsReplicaReady(node_id, shard_id)) continue;
+    if (catalog.IsReplicaReady(node_id, index, manifest_id, shard_id)) continue;
     if (!catalog.IsNodeAvailable(node_id)) {
       down_node_id = node_id;
       continue;
@@ -70,7 +92,7 @@ absl::Status FindReplicaFailure(uint64_t manifest_id, uint64_t shard_id,
     is_loading = true;
     for (const pb::LoadFailure& failure : catalog.FindNode(node_id)->failures()) {
       const absl::Status error = FromErrorRecord(failure.error());
-      if ((failure.item_id() == manifest_id || failure.item_id() == shard_id) &&
+      if (std::ranges::count(item_ids, failure.item_id()) != 0 &&
           (failure.is_persistent() || absl::IsUnavailable(error))) {
         return AddContext(error, "node " + node_id);
       }
@@ -95,7 +117,7 @@ absl::Status CheckReplacements(const std::string& node_id, const Catalog& catalo
             !ContainsNode(placement->second.retiring_nodes(), node_id)) {
           continue;
         }
-        status.Update(FindReplicaFailure(record.summary().manifest_checksum(), shard.id(),
+        status.Update(FindReplicaFailure(*index, record.summary().manifest_checksum(), shard.id(),
                                          placement->second, catalog));
       }
     }
@@ -139,10 +161,9 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
       if (catalog.IsNodeDraining(node.id()) && ContainsNode(placement.nodes(), node.id())) {
         info.set_unmoved_shard_count(info.unmoved_shard_count() + 1);
       }
-      if (catalog.IsReplicaReady(node.id(), shard_id)) {
-        info.set_ready_shard_count(info.ready_shard_count() + 1);
-      }
     }
+    info.set_ready_shard_count(info.ready_shard_count() +
+                               CountReadyShards(node.id(), *index, catalog));
   }
   if (info.unmoved_shard_count() > 0) {
     info.add_errors(
@@ -196,7 +217,7 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
     version_info.mutable_summary()->set_input_version(GetInputVersion(record));
     if (version_info.state() == v1::VERSION_STATE_STORED) continue;
     for (const pb::ShardRecord& shard : record.shards()) {
-      *version_info.add_shards() = DescribeShard(index, shard, catalog);
+      *version_info.add_shards() = DescribeShard(index, version, shard, catalog);
     }
   }
   return info;

@@ -9,6 +9,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
+#include "catalog/readiness.h"
 #include "catalog/records.h"
 #include "catalog/replication/membership.h"
 #include "catalog/version_lineage.h"
@@ -446,18 +447,6 @@ absl::Status CreateUnknownTagError(const pb::IndexRecord& index, std::string_vie
       absl::StrFormat("index \"%s\" does not serve model_tag \"%s\"", index.name(), model_tag));
 }
 
-// The first failure of `node` among `item_ids`, or OK.
-absl::Status FindLoadFailure(const pb::NodeRecord& node, const std::vector<uint64_t>& item_ids,
-                             bool must_be_persistent) {
-  for (const pb::LoadFailure& failure : node.failures()) {
-    if ((failure.is_persistent() || !must_be_persistent) &&
-        std::ranges::count(item_ids, failure.item_id()) != 0) {
-      return AddContext(FromErrorRecord(failure.error()), absl::StrCat("node ", node.id()));
-    }
-  }
-  return absl::OkStatus();
-}
-
 // Two versions share either all of their shards or none.
 bool HasSharedShards(const pb::IndexRecord& index, uint64_t version) {
   return std::ranges::any_of(ListLoadedVersions(index), [&](uint64_t other_version) {
@@ -470,16 +459,17 @@ bool HasSharedShards(const pb::IndexRecord& index, uint64_t version) {
 
 // Returns whether a replica of the shard can serve it, or an error if all have failed to load it.
 // If it `is_shared`, a node without the manifest has tried only the objects of another version.
-absl::StatusOr<bool> CheckShardLoaded(uint64_t manifest_id, uint64_t shard_id,
-                                      const pb::ShardPlacement& placement, const Catalog& catalog,
+absl::StatusOr<bool> CheckShardLoaded(const pb::IndexRecord& index, uint64_t version,
+                                      uint64_t shard_id, const Catalog& catalog,
                                       bool is_shared = false) {
+  const uint64_t manifest_id = GetManifestId(index, version);
   absl::Status failure;
   bool may_become_ready = false;
-  for (const std::string& node_id : ListReplicaNodes(placement)) {
+  for (const std::string& node_id : ListReplicaNodes(index.placements().at(shard_id))) {
     const pb::NodeRecord* node = catalog.FindNode(node_id);
     if (node == nullptr) continue;
-    if (catalog.IsReplicaReady(node_id, shard_id) && HasLoadedItem(*node, manifest_id)) return true;
-    std::vector<uint64_t> item_ids = {manifest_id};
+    if (catalog.IsReplicaReady(node_id, index, manifest_id, shard_id)) return true;
+    std::vector<uint64_t> item_ids = ListVersionItems(index, manifest_id);
     if (!is_shared || HasLoadedItem(*node, manifest_id)) item_ids.push_back(shard_id);
     const absl::Status node_failure = FindPersistentFailure(*node, item_ids);
     may_become_ready |= node_failure.ok();
@@ -500,8 +490,7 @@ std::optional<NodeIdSet> FindUnavailableReplicas(const pb::IndexRecord& index, u
   for (const pb::ShardRecord& shard : record.shards()) {
     if (shard.list_bytes() == 0) continue;
     const pb::ShardPlacement& placement = index.placements().at(shard.id());
-    if (CheckShardLoaded(record.summary().manifest_checksum(), shard.id(), placement, catalog)
-            .value_or(false)) {
+    if (CheckShardLoaded(index, version, shard.id(), catalog).value_or(false)) {
       continue;
     }
     if (!node_ids) node_ids.emplace();
@@ -759,11 +748,6 @@ std::optional<absl::Status> FindRequestResult(const pb::IndexRecord& index,
                       version, index.name()));
 }
 
-absl::Status FindPersistentFailure(const pb::NodeRecord& node,
-                                   const std::vector<uint64_t>& item_ids) {
-  return FindLoadFailure(node, item_ids, /*must_be_persistent=*/true);
-}
-
 LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t version,
                                    const Catalog& catalog) {
   LoadingProgress progress{.has_every_shard = true, .has_every_node = true};
@@ -773,16 +757,13 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
     if (!catalog.IsNodeAvailable(node_id)) continue;
     const std::vector<uint64_t> item_ids = ListRequiredItems(index, version, node_id);
     const absl::Status failure = FindPersistentFailure(*node, item_ids);
-    const auto is_loaded = [&](uint64_t item_id) { return HasLoadedItem(*node, item_id); };
     ++available_node_count;
-    if (std::ranges::all_of(item_ids, is_loaded)) {
-      // The first item is the manifest.
-      has_loaded_shards |= item_ids.size() > 1;
+    if (AreItemsReady(*node, item_ids)) {
+      has_loaded_shards |= !ListAssignedShardIds(index, version, node_id).empty();
       continue;
     }
     progress.has_every_node &= !failure.ok();
-    progress.unfinished_nodes[node_id] =
-        FindLoadFailure(*node, item_ids, /*must_be_persistent=*/false);
+    progress.unfinished_nodes[node_id] = FindLoadFailure(*node, item_ids);
   }
   const auto has_failed = [](const auto& entry) { return !entry.second.ok(); };
   progress.has_finished_majority =
@@ -795,8 +776,7 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
   for (const pb::ShardRecord& shard : record.shards()) {
     if (shard.list_bytes() == 0) continue;
     const absl::StatusOr<bool> is_loaded =
-        CheckShardLoaded(record.summary().manifest_checksum(), shard.id(),
-                         index.placements().at(shard.id()), catalog, has_shared_shards);
+        CheckShardLoaded(index, version, shard.id(), catalog, has_shared_shards);
     if (!is_loaded.ok()) return {.failure = is_loaded.status()};
     progress.has_every_shard &= *is_loaded;
     if (!*is_loaded) progress.missing_shard_ids.push_back(shard.id());

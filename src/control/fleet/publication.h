@@ -106,10 +106,6 @@ absl::Status GetPublicationResult(const pb::IndexRecord& index, uint64_t version
 std::optional<absl::Status> FindRequestResult(const pb::IndexRecord& index,
                                               const v1::PublishRequest& request);
 
-// The first persistent failure of `node` among `item_ids`, or OK.
-absl::Status FindPersistentFailure(const pb::NodeRecord& node,
-                                   const std::vector<uint64_t>& item_ids);
-
 struct LoadingProgress {
   // Not OK if waiting will not help.
   absl::Status failure;

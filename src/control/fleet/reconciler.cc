@@ -5,6 +5,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "catalog/readiness.h"
 #include "catalog/records.h"
 #include "catalog/replication/membership.h"
 #include "control/fleet/drive_quota.h"
@@ -166,11 +167,9 @@ absl::Status MoveMissingShards(pb::IndexRecord& index, uint64_t version,
 // The available nodes that have shards of `version` and have loaded all of them.
 size_t CountReadyNodes(const pb::IndexRecord& index, uint64_t version, const Catalog& catalog) {
   return std::ranges::count_if(catalog.nodes, [&](const auto& entry) {
-    const std::vector<uint64_t> item_ids = ListRequiredItems(index, version, entry.first);
-    const auto is_loaded = [&](uint64_t item_id) { return HasLoadedItem(*entry.second, item_id); };
-    // The first item is the manifest.
-    return catalog.IsNodeAvailable(entry.first) && item_ids.size() > 1 &&
-           std::ranges::all_of(item_ids, is_loaded);
+    return catalog.IsNodeAvailable(entry.first) &&
+           !ListAssignedShardIds(index, version, entry.first).empty() &&
+           AreItemsReady(*entry.second, ListRequiredItems(index, version, entry.first));
   });
 }
 
@@ -208,24 +207,40 @@ absl::Status CreateUnfinishedNodesError(const LoadingProgress& progress) {
       first_error.ok() ? "" : ": ", first_error.message()));
 }
 
-bool AreReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
-                      const Catalog& catalog) {
-  return !placement.nodes().empty() &&
-         std::ranges::all_of(placement.nodes(), [&](const std::string& node_id) {
-           return catalog.IsReplicaReady(node_id, shard_id);
-         });
+// The manifests of the loaded versions that have the same shards as `version`.
+std::vector<uint64_t> ListSharingManifests(const pb::IndexRecord& index, uint64_t version) {
+  const std::vector<uint64_t> shard_ids = ListShardIds(index, version);
+  std::vector<uint64_t> manifest_ids;
+  for (const uint64_t other_version : ListLoadedVersions(index)) {
+    if (ListShardIds(index, other_version) != shard_ids) continue;
+    manifest_ids.push_back(GetManifestId(index, other_version));
+  }
+  return manifest_ids;
 }
 
-// Whether only down nodes lack the shard, and `min_count` others have it ready.
-bool AreRunningReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
-                             const Catalog& catalog, uint32_t min_count) {
+// Ends the retirement of the replicas of the shard whose replacements are ready for each of
+// `manifest_ids`. Returns whether all assigned replicas are.
+bool RemoveReplacedReplicas(pb::IndexRecord& index, std::span<const uint64_t> manifest_ids,
+                            uint64_t shard_id, const Catalog& catalog, uint32_t replica_count) {
+  pb::ShardPlacement& placement = index.mutable_placements()->at(shard_id);
   uint32_t ready_count = 0;
   for (const std::string& node_id : placement.nodes()) {
     if (!catalog.IsNodeAvailable(node_id)) continue;
-    if (!catalog.IsReplicaReady(node_id, shard_id)) return false;
+    for (const uint64_t manifest_id : manifest_ids) {
+      if (!catalog.IsReplicaReady(node_id, index, manifest_id, shard_id)) return false;
+    }
     ++ready_count;
   }
-  return ready_count >= min_count;
+  if (ready_count > 0 && std::cmp_equal(ready_count, placement.nodes_size())) {
+    placement.clear_retiring_nodes();
+    return true;
+  }
+  // Only down nodes lack the shard.
+  if (ready_count < replica_count) return false;
+  for (const std::string& node_id : catalog.cluster->draining_nodes()) {
+    EraseNode(*placement.mutable_retiring_nodes(), node_id);
+  }
+  return false;
 }
 
 }  // namespace
@@ -402,18 +417,11 @@ void Reconciler::MaintainReplicas(pb::IndexRecord& index, uint64_t version, cons
     }
   }
 
+  const std::vector<uint64_t> manifest_ids = ListSharingManifests(index, version);
   bool is_settled = true;
   for (const uint64_t shard_id : ListShardIds(index, version)) {
-    pb::ShardPlacement& placement = index.mutable_placements()->at(shard_id);
-    if (AreReplicasReady(shard_id, placement, catalog)) {
-      placement.clear_retiring_nodes();
-      continue;
-    }
-    is_settled = false;
-    if (!AreRunningReplicasReady(shard_id, placement, catalog, options_.replica_count)) continue;
-    for (const std::string& node_id : catalog.cluster->draining_nodes()) {
-      EraseNode(*placement.mutable_retiring_nodes(), node_id);
-    }
+    is_settled &=
+        RemoveReplacedReplicas(index, manifest_ids, shard_id, catalog, options_.replica_count);
   }
   if (is_settled && !IsPending(index, version)) placer.BalanceReplicas(shards);
 }

@@ -339,6 +339,21 @@ TEST_F(LoadedMajorityTest, KnownIssueAShortOutagePublishesACanaryWithoutAMajorit
   EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
+TEST_F(ReconcilerTest, ADrainingNodeKeepsItsReplicasWhileTheOthersCannotAnswer) {
+  PublishVersions(1);
+  const uint32_t replica_count = CountReplicas("a");
+  const auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
+  cluster->add_draining_nodes("a");
+  catalog_.cluster.record = cluster;
+  for (const char* node_id : {"b", "c", "d"}) nodes_[node_id].add_stale_manifests(1);
+  RunRounds();
+  EXPECT_EQ(CountReplicas("a"), replica_count);
+  EXPECT_EQ(DescribeNode(nodes_["b"], catalog_).ready_shard_count(), 0);
+  for (auto& [node_id, node] : nodes_) node.clear_stale_manifests();
+  RunRounds();
+  EXPECT_EQ(CountReplicas("a"), 0);
+}
+
 TEST_F(ReconcilerTest, RefusesAVersionThatNoReplicaCanLoad) {
   PublishVersions(1);
   const uint64_t version = RegisterVersion();

@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint64_t kCapacityBytes = 1000;
 constexpr uint64_t kShardId = 1;
+constexpr uint64_t kManifestId = 2;
 
 // Four available nodes.
 class NodeAvailabilityTest : public ::testing::Test {
@@ -33,6 +34,7 @@ class NodeAvailabilityTest : public ::testing::Test {
     node->set_max_format_version(kFormatVersion);
     node->set_drive_capacity_bytes(kCapacityBytes);
     node->add_loaded_items(kShardId);
+    node->add_loaded_items(kManifestId);
     catalog_.nodes[node_id].record = node;
     catalog_.leased_nodes.insert(node_id);
     return *node;
@@ -51,9 +53,9 @@ TEST_F(NodeAvailabilityTest, AReplicaIsReadyOnlyOnAReachableMemberWithAServingLe
   AddRunningNode("removed");
   AddRunningNode("b").set_catalog_error("no lease");
   catalog_.silent_nodes.insert("c");
-  EXPECT_TRUE(catalog_.IsReplicaReady("a", kShardId));
+  EXPECT_TRUE(catalog_.IsReplicaReady("a", {}, kManifestId, kShardId));
   for (const char* node_id : {"removed", "b", "c"}) {
-    EXPECT_FALSE(catalog_.IsReplicaReady(node_id, kShardId)) << node_id;
+    EXPECT_FALSE(catalog_.IsReplicaReady(node_id, {}, kManifestId, kShardId)) << node_id;
   }
 }
 

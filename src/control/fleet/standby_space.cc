@@ -1,11 +1,13 @@
 #include "control/fleet/standby_space.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
+
+#include "catalog/readiness.h"
 
 namespace flashvec {
 namespace {
@@ -16,13 +18,15 @@ struct RemovedReplica {
   std::string node_id;
 };
 
-// A recalibration shares the shards of its source.
-std::set<uint64_t> ListStandbyShards(const pb::IndexRecord& index) {
-  std::set<uint64_t> standby_ids;
-  std::set<uint64_t> other_ids;
-  const auto add_shard_ids = [&](uint64_t version, std::set<uint64_t>& ids) {
+// Maps shard ids to manifest ids. A recalibration shares the shards of its source.
+std::map<uint64_t, uint64_t> ListStandbyShards(const pb::IndexRecord& index) {
+  std::map<uint64_t, uint64_t> standby_ids;
+  std::map<uint64_t, uint64_t> other_ids;
+  const auto add_shard_ids = [&](uint64_t version, std::map<uint64_t, uint64_t>& ids) {
     if (version == 0) return;
-    for (const auto& shard : index.versions().at(version).shards()) ids.insert(shard.id());
+    for (const auto& shard : index.versions().at(version).shards()) {
+      ids[shard.id()] = GetManifestId(index, version);
+    }
   };
   for (const auto& [model_tag, tag] : index.tags()) {
     add_shard_ids(tag.previous_version(), standby_ids);
@@ -30,8 +34,8 @@ std::set<uint64_t> ListStandbyShards(const pb::IndexRecord& index) {
     add_shard_ids(tag.pending_version(), other_ids);
     add_shard_ids(tag.canary_version(), other_ids);
   }
-  std::erase_if(standby_ids, [&](uint64_t id) {
-    return other_ids.contains(id) || !index.placements().contains(id);
+  std::erase_if(standby_ids, [&](const auto& entry) {
+    return other_ids.contains(entry.first) || !index.placements().contains(entry.first);
   });
   return standby_ids;
 }
@@ -46,10 +50,10 @@ absl::Status PlaceInStandbySpace(const Catalog& catalog, uint32_t replica_count,
   Placer placer(replica_count, nodes);
   std::vector<RemovedReplica> removed_replicas;
   for (pb::IndexRecord& index : indexes) {
-    for (const uint64_t shard_id : ListStandbyShards(index)) {
+    for (const auto& [shard_id, manifest_id] : ListStandbyShards(index)) {
       pb::ShardPlacement& shard = index.mutable_placements()->at(shard_id);
       const auto is_ready = [&](const std::string& node_id) {
-        return catalog.IsReplicaReady(node_id, shard_id);
+        return catalog.IsReplicaReady(node_id, index, manifest_id, shard_id);
       };
       while (std::cmp_greater(shard.nodes_size(), replica_count)) {
         removed_replicas.push_back({&index, shard_id, placer.RemoveReplica(shard, is_ready)});

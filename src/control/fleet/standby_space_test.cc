@@ -16,8 +16,9 @@ namespace {
 constexpr uint64_t kShardBytes = 1000;
 constexpr int kNodeCount = 6;
 
-// Each node has room for two shards. Every version has one shard, whose id is the version number
-// and which is meant for every node. Version 2 of index "b" is served, and version 1 is standby.
+// Each node has room for two shards. Every version has one shard, whose id is the version number,
+// like that of its manifest, and which is meant for every node. Version 2 of index "b" is served,
+// and version 1 is standby.
 class StandbySpaceTest : public ::testing::Test {
  protected:
   StandbySpaceTest() {
@@ -52,6 +53,7 @@ class StandbySpaceTest : public ::testing::Test {
   void RegisterVersion(const std::string& name, uint64_t version, uint64_t list_bytes) {
     indexes_[name].set_name(name);
     (*indexes_[name].mutable_versions())[version].mutable_summary()->set_build_version(version);
+    (*indexes_[name].mutable_versions())[version].mutable_summary()->set_manifest_checksum(version);
     pb::ShardRecord& shard = *(*indexes_[name].mutable_versions())[version].add_shards();
     shard.set_id(version);
     shard.set_list_bytes(list_bytes);

@@ -69,14 +69,21 @@ void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView
                            .current_time = FindLastTimeWithoutWrites(previous, index->name())});
   }
   for (size_t i = 0; const auto& [follower, error] : loader.AssignDeltas(assignments)) {
+    const DeltaAssignment& assignment = assignments[i];
     const uint64_t checksum = checksums[i++];
     auto& entry = state.versions.at(checksum);
     if (follower == nullptr) {
+      if (assignment.is_serving && !error.ok()) {
+        state.unreadable_logs.emplace_back(assignment.manifest->index(), entry.value->version());
+      }
       entry.value = nullptr;
       entry.retry = {.error = error, .failure_duration = Duration::max()};
       continue;
     }
     state.deltas[checksum] = follower;
+    if (absl::Status status = follower->subscription().CheckFreshness(); !status.ok()) {
+      state.stale_versions[checksum] = std::move(status);
+    }
     const std::vector<uint32_t> local_shards = follower->local_shards();
     for (uint32_t shard = 0; const uint64_t shard_id : entry.value->shard_ids()) {
       const bool has_rows = std::ranges::binary_search(local_shards, shard++);
@@ -89,7 +96,23 @@ void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView
   }
 }
 
+bool HasFreshnessChanged(const ServingView& view) {
+  for (const auto& [name, index] : view.indexes) {
+    for (const auto& [number, version] : index.versions) {
+      if (version.delta == nullptr) continue;
+      if (version.delta->subscription().CheckFreshness().ok() == version.was_stale) return true;
+    }
+  }
+  return false;
+}
+
 void AddDeltaStats(const ServingView& view, v1::NodeStats& stats) {
+  for (const auto& [name, number] : view.unreadable_logs) {
+    v1::VersionWriteStats& writes = *stats.add_version_writes();
+    writes.set_index(name);
+    writes.set_version(number);
+    writes.set_is_stale(true);
+  }
   for (const auto& [name, index] : view.indexes) {
     for (const auto& [number, version] : index.versions) {
       if (version.delta == nullptr) continue;

@@ -24,6 +24,7 @@
 #include "serve/state/idle_priority.h"
 #include "serve/state/node_catalog.h"
 #include "serve/state/node_registration.h"
+#include "serve/state/readiness_tracker.h"
 #include "serve/state/view_builder.h"
 #include "storage/drives/drive.h"
 #include "storage/objects/version_files.h"
@@ -103,12 +104,14 @@ class CatalogNodeState final : public NodeState {
         drive_monitor_thread_(kDriveSampleInterval, [this] { SampleDrives(); }),
         capacity_thread_(kCapacitySampleInterval, [this] { SampleCapacities(); }),
         view_release_thread_(kViewReleaseInterval, [this] { ReleaseUnusedViews(); }),
-        lease_poll_thread_(kLeasePollInterval,
-                           [this] {
-                             if (GetView()->lease->IsValid() != was_lease_valid_) {
-                               change_signal_.Notify();
-                             }
-                           }),
+        lease_poll_thread_(
+            kLeasePollInterval,
+            [this] {
+              const std::shared_ptr<const ServingView> view = GetView();
+              if (view->lease->IsValid() != was_lease_valid_ || HasFreshnessChanged(*view)) {
+                change_signal_.Notify();
+              }
+            }),
         refresh_thread_([this](const std::stop_token& stop_token) { RunRefreshes(stop_token); }) {}
 
   std::shared_ptr<const ServingView> GetView() const override {
@@ -257,6 +260,7 @@ class CatalogNodeState final : public NodeState {
           BuildView(*GetView(), node_catalog_.AddUnregisteredPeers(*update, catalog_), state,
                     record, is_watch_behind);
       view.lease = snapshot.lease;
+      view.loading_status = readiness_tracker_.CheckLoadedItems(catalog_, record);
       was_lease_valid_ = view.lease->IsValid();
       catalog_status = view.CheckLease();
       InstallView(std::move(view));
@@ -379,6 +383,7 @@ class CatalogNodeState final : public NodeState {
   Catalog catalog_;
   // Those of the last view.
   ObjectLoader<Denylist>::Entries denylists_;
+  ReadinessTracker readiness_tracker_;
   absl::Status catalog_status_;
   absl::Status id_status_;
   // Used only by `watcher_`.

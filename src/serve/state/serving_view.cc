@@ -3,6 +3,7 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
+#include "serve/delta/delta_follower.h"
 #include "util/name.h"
 #include "util/status_macros.h"
 
@@ -47,6 +48,13 @@ absl::Status CheckSelectable(const IndexView& index, std::string_view model_tag,
   return absl::FailedPreconditionError(
       absl::StrFormat("version %d of index \"%s\" has model_tag \"%s\", not \"%s\"", version,
                       index.name, entry->second, model_tag));
+}
+
+absl::Status CheckAnswersQueries(const IndexView& index, std::string_view model_tag,
+                                 uint64_t version) {
+  ASSIGN_OR_RETURN(const LoadedVersion* loaded_version, index.SelectVersion(model_tag, version));
+  if (loaded_version->delta == nullptr) return absl::OkStatus();
+  return loaded_version->delta->subscription().CheckFreshness();
 }
 
 }  // namespace
@@ -99,13 +107,16 @@ absl::Status ServingView::CheckLease() const {
 absl::Status ServingView::CheckReadiness() const {
   if (!has_catalog) return absl::UnavailableError(kMissingCatalogMessage);
   RETURN_IF_ERROR(CheckLease());
+  absl::Status refusal;
   for (const auto& [name, index] : indexes) {
     for (const auto& [model_tag, version] : index.current_versions) {
-      RETURN_IF_ERROR(index.SelectVersion(model_tag, version).status());
+      const absl::Status status = CheckAnswersQueries(index, model_tag, version);
+      if (status.ok()) return loading_status;
+      refusal.Update(status);
     }
   }
-  if (has_loaded_initial_shards) return absl::OkStatus();
-  return absl::UnavailableError("this node has not yet loaded its shards");
+  // It has the cause of a failure to load.
+  return loading_status.ok() ? refusal : loading_status;
 }
 
 absl::StatusOr<const IndexView*> ServingView::FindIndex(std::string_view name) const {

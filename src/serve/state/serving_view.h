@@ -9,6 +9,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -55,6 +56,8 @@ struct LoadedVersion {
   std::vector<ShardRoute> shards;
   // Null unless the index has writes. It has the written rows of every local shard.
   std::shared_ptr<const DeltaFollower> delta;
+  // When the view was built. A query must ask `delta`.
+  bool was_stale = false;
 };
 
 // The arguments of CreateAppendRequest.
@@ -112,8 +115,8 @@ struct ServingView {
   // lease.
   absl::Status CheckLease() const;
 
-  // Returns UNAVAILABLE with the reason, unless the lease is valid, every current version and
-  // denylist is loaded, and `has_loaded_initial_shards` is set.
+  // Returns UNAVAILABLE with the reason if the lease is invalid, if the node refuses the queries of
+  // all current versions, or if `loading_status` is an error.
   absl::Status CheckReadiness() const;
 
   // Returns NOT_FOUND for an unknown index, and UNAVAILABLE if the catalog has not been read yet.
@@ -123,9 +126,10 @@ struct ServingView {
   uint64_t generation = 0;
   bool has_catalog = false;
   uint64_t cluster_id = 0;
-  // This process has at some time held all of its shards of the current versions. Later assignments
-  // do not clear it: a change of controller.replicas would make all nodes unready at once.
-  bool has_loaded_initial_shards = false;
+  // From ReadinessTracker.
+  absl::Status loading_status;
+  // The index names and numbers of the current versions whose writes fail to load.
+  std::vector<std::pair<std::string, uint64_t>> unreadable_logs;
   std::shared_ptr<const ServingLease> lease = std::make_shared<ServingLease>(LeaseTime::max());
   std::vector<Member> members;
   absl::flat_hash_map<std::string, IndexView> indexes;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "catalog/denylist_record.h"
+#include "catalog/readiness.h"
 #include "catalog/records.h"
 #include "catalog/replication/catalog_version.h"
 
@@ -44,7 +45,7 @@ struct ViewBuilder {
     ServingView view{.generation = previous.generation + 1, .has_catalog = true};
     view.cluster_id = GetClusterId(catalog);
     view.members = BuildMembers(previous.members);
-    view.has_loaded_initial_shards = previous.has_loaded_initial_shards || HasLoadedServedShards();
+    view.unreadable_logs = state.unreadable_logs;
     for (const auto& [name, index] : catalog.indexes) {
       if (!IsDropped(*index)) view.indexes.emplace(name, BuildIndex(*index));
     }
@@ -57,14 +58,6 @@ struct ViewBuilder {
       }
     }
     return view;
-  }
-
-  bool HasLoadedServedShards() const {
-    return std::ranges::all_of(state.assignments, [this](const auto& assignment) {
-      const auto status = state.shards.find(assignment.first);
-      return !assignment.second.is_serving ||
-             (status != state.shards.end() && status->second.local_shard != nullptr);
-    });
   }
 
   const pb::NodeRecord* FindNode(const std::string& node_id) const {
@@ -106,6 +99,7 @@ struct ViewBuilder {
     LoadedVersion version{.data = std::move(data)};
     if (const auto delta = state.deltas.find(manifest_checksum); delta != state.deltas.end()) {
       version.delta = delta->second;
+      version.was_stale = state.stale_versions.contains(manifest_checksum);
     }
     for (const uint64_t shard_id : version.data->shard_ids()) {
       ShardRoute& route = version.shards.emplace_back();
@@ -122,11 +116,8 @@ struct ViewBuilder {
         if (!is_loaded && (!are_node_records_stale || node == &local_record)) continue;
         const bool is_available =
             node == &local_record ? !node->is_withdrawn() : catalog.IsNodeAvailable(node_id);
-        // A node without the current denylist refuses the index's queries.
-        const bool has_denylist =
-            !HasDenylistObject(index) || HasLoadedItem(*node, GetDenylistObject(index).checksum());
         const bool is_preferred =
-            is_loaded && has_denylist && is_available && !IsShardDegraded(*node, shard_id);
+            is_available && CanServeShard(*node, index, manifest_checksum, shard_id);
         (is_preferred ? route.replicas : route.fallback_replicas)
             .push_back(member_indices.at(node_id));
       }
@@ -193,13 +184,19 @@ ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view nod
           continue;
         }
         // Of the versions that share a shard, the most urgent comes first.
-        ShardAssignment& assignment = assignments[placement->first];
+        const auto [entry, is_new] = assignments.try_emplace(placement->first);
+        ShardAssignment& assignment = entry->second;
         assignment.shard = shard;
         assignment.is_serving |= IsCurrentVersion(*index, version);
-        assignment.lacks_replica = std::ranges::none_of(
-            ListReplicaNodes(placement->second),
-            [&](const std::string& id) { return catalog.IsReplicaReady(id, placement->first); });
-        const auto& data = versions.at(record.summary().manifest_checksum()).value;
+        const uint64_t manifest_id = record.summary().manifest_checksum();
+        const auto is_ready = [&](const std::string& id) {
+          return catalog.IsReplicaReady(id, *index, manifest_id, placement->first);
+        };
+        if (is_new) {
+          assignment.lacks_replica =
+              std::ranges::none_of(ListReplicaNodes(placement->second), is_ready);
+        }
+        const auto& data = versions.at(manifest_id).value;
         if (assignment.version == nullptr) {
           assignment.version = data;
         } else if (data != nullptr) {
@@ -229,6 +226,11 @@ void RecordLoadedState(const LoadedState& state, Duration persistent_failure_tim
   };
   record_objects(state.denylists);
   record_objects(state.versions);
+  for (const auto& [checksum, error] : state.stale_versions) {
+    if (state.versions.at(checksum).unload_time) continue;
+    record.add_stale_manifests(checksum);
+    record_item(checksum, /*is_loaded=*/false, {.error = error});
+  }
   for (const auto& [shard_id, status] : state.shards) {
     if (!state.assignments.contains(shard_id)) continue;
     record_item(shard_id, status.local_shard != nullptr, status.retry);

@@ -4,7 +4,9 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -23,6 +25,10 @@ struct LoadedState {
   ShardStatuses shards;
   // By the keys of `versions`.
   std::map<uint64_t, std::shared_ptr<const DeltaFollower>> deltas;
+  // Likewise: the result of CheckFreshness for the `deltas` that fail it.
+  std::map<uint64_t, absl::Status> stale_versions;
+  // See ServingView.
+  std::vector<std::pair<std::string, uint64_t>> unreadable_logs;
 };
 
 bool IsCurrentVersion(const pb::IndexRecord& index, uint64_t version);

@@ -164,17 +164,10 @@ TEST_F(ViewBuilderTest, AVersionInItsGracePeriodServesSubRequestsButIsNotReporte
   EXPECT_THAT(record.loaded_items(), IsEmpty());
 }
 
-TEST_F(ViewBuilderTest, NodeIsReadyOnceItHasLoadedItsShardsOfTheCurrentVersions) {
-  state_.assignments[shard_id_].is_serving = true;
-  state_.assignments[shard_id_ + 1].is_serving = false;
-  ApplyCatalog(CreateCatalog());
-  EXPECT_THAT(view_.CheckReadiness(), IsError(absl::StatusCode::kUnavailable, "its shards"));
-  state_.shards[shard_id_].local_shard = std::make_shared<LocalShard>(LocalShard::PartitionMap());
-  ApplyCatalog(CreateCatalog());
-  EXPECT_OK(view_.CheckReadiness());
-  state_.assignments[shard_id_ + 2].is_serving = true;
-  ApplyCatalog(CreateCatalog());
-  EXPECT_OK(view_.CheckReadiness());
+TEST_F(ViewBuilderTest, AStaleReplicaIsAFallback) {
+  nodes_["b"].add_stale_manifests(manifest_id_);
+  EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberC));
+  EXPECT_THAT(BuildRoute().fallback_replicas, ElementsAre(kMemberB));
 }
 
 TEST_F(ViewBuilderTest, AssignmentLacksAReplicaOnceNoHolderIsAvailable) {

@@ -1,11 +1,8 @@
-"""Open bugs of the readiness of nodes and replicas; see the README."""
+"""Probes, `status`, metrics and `drain` agree with what the nodes can answer."""
 
 import contextlib
 import http.client
 import json
-import subprocess
-
-import pytest
 
 from harness import wait_until
 from harness.exports import build_export
@@ -15,9 +12,9 @@ from test_model_changes import IDS, embed
 VECTORS = embed(1, IDS)
 
 
-def send_request(cluster, path, body=None):
-    """Returns the HTTP status and the text of node0's response, or (0, "") without one."""
-    address = cluster.read_config()["cluster"]["native_addresses"][0]
+def send_request(cluster, path, body=None, node_index=0):
+    """Returns the HTTP status and the text of a node's response, or (0, "") without one."""
+    address = cluster.read_config()["cluster"]["native_addresses"][node_index]
     connection = http.client.HTTPConnection(address, timeout=120)
     with contextlib.suppress(ConnectionError), contextlib.closing(connection):
         headers = {"Content-Type": "application/json"}
@@ -32,6 +29,13 @@ def search_index(cluster, index):
     return send_request(cluster, f"/v1/indexes/{index}/search", body)
 
 
+def list_ready_nodes(cluster):
+    """Returns the ready replicas of the shards of the only version of `items`."""
+    (index,) = (index for index in cluster.get_status()["indexes"] if index["name"] == "items")
+    (version,) = index["versions"]
+    return sorted({node for shard in version["shards"] for node in shard["ready_nodes"]})
+
+
 def build_index_with_unreadable_log(cluster):
     """Running nodes keep the writes of the index `items`, but no other node can load them."""
     index = SmallIndex(cluster)
@@ -43,9 +47,6 @@ def build_index_with_unreadable_log(cluster):
     path.write_bytes(bytes(path.stat().st_size))
 
 
-@pytest.mark.xfail(
-    reason="the probe ignores the age of the writes", raises=AssertionError, strict=True
-)
 def test_node_that_refuses_its_only_index_as_stale_is_not_ready(start_cluster):
     cluster = start_cluster(nodes=1, workers=1)
     build_export(cluster, "items", IDS, VECTORS)
@@ -56,8 +57,18 @@ def test_node_that_refuses_its_only_index_as_stale_is_not_ready(start_cluster):
     status, reason = send_request(cluster, "/readyz")
     assert (status, "behind" in reason) == (http.client.SERVICE_UNAVAILABLE, True)
 
+    def has_registered_error():
+        return (
+            "s behind"
+            in cluster.run_etcdctl("get", "/flashvec/serving/nodes/node0", "-w=fields").stdout
+        )
 
-@pytest.mark.xfail(reason="the probe requires every index", raises=AssertionError, strict=True)
+    wait_until(has_registered_error)
+    (cluster.directory / "unmounted").rename(cluster.directory / "store")
+    wait_until(lambda: not has_registered_error())
+    wait_until(lambda: send_request(cluster, "/readyz")[0] == http.client.OK)
+
+
 def test_one_damaged_index_does_not_fail_the_readiness_probe(start_cluster):
     cluster = start_cluster(nodes=1, workers=1)
     build_export(cluster, "intact", IDS, VECTORS)
@@ -66,17 +77,19 @@ def test_one_damaged_index_does_not_fail_the_readiness_probe(start_cluster):
     cluster.restart("node0", wait=False)
     wait_until(lambda: search_index(cluster, "intact")[0] == http.client.OK)
     wait_until(lambda: "log/items" in str(cluster.get_status()["nodes"]))
-    assert send_request(cluster, "/readyz") == (http.client.OK, "ok")
+    assert send_request(cluster, "/readyz") == (http.client.OK, "ok\n")
+    assert list_ready_nodes(cluster) == []
+    assert "\nflashvec_write_stale_versions 1\n" in send_request(cluster, "/metrics")[1]
 
 
-@pytest.mark.xfail(
-    reason="a replica counts as ready without its writes", raises=pytest.fail.Exception, strict=True
-)
 def test_drain_waits_until_the_new_replica_has_replayed_the_log(start_cluster):
     cluster = start_cluster(nodes=2, workers=1)
     build_index_with_unreadable_log(cluster)
     cluster.start(nodes=3, timeout_s=0)
     wait_until(lambda: len(cluster.get_status()["nodes"]) == 3)
-    drain = cluster.spawn("drain", "node0")
-    with pytest.raises(subprocess.TimeoutExpired):
-        assert drain.wait(120) == 0, drain.stderr.read()
+    result = cluster.run("drain", "node0", check=False)
+    assert result.returncode != 0
+    assert "log/items" in result.stderr
+    assert list_ready_nodes(cluster) == ["node0", "node1"]
+    status, reason = send_request(cluster, "/readyz", node_index=2)
+    assert (status, "log/items" in reason) == (http.client.SERVICE_UNAVAILABLE, True)
