@@ -1,6 +1,7 @@
 #include "util/process_memory.h"
 
 #include <malloc.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -50,8 +51,9 @@ uint64_t GetHeapAllocatedBytes() {
 void UseHugePagesForThreadHeap() {
   char* heap = FindThreadHeap();
   madvise(heap, kHeapBytes, MADV_HUGEPAGE);
-  // The heap's header already has a small page.
-  madvise(heap, kHugePageBytes, kCollapseAdvice);
+  // The heap's header already has a small page. MADV_COLLAPSE sleeps while it holds the process's
+  // mmap lock, so a SCHED_IDLE caller would block every `mmap` until its CPU is idle.
+  if (sched_getscheduler(0) != SCHED_IDLE) madvise(heap, kHugePageBytes, kCollapseAdvice);
 }
 
 void PopulateThreadHeap() {
