@@ -18,8 +18,9 @@ path needed almost no change. Records continue across pages, because list attrib
 common offset. The first version used the mean of a stored segment, whose boundaries depend on the workers' memory, and so
 would have made the bytes depend on that too.
 
-**Space.** Three replicas take 900 of the 1,150 bytes of the flash budget. The index is therefore on the drives only if it does not
-take a version beyond that budget, or beyond half of its drive space. Otherwise nodes read the same pages from the store.
-A fleet whose overlap fills the budget thus pays the store's latency for each lookup. Lookup latency has not been measured.
+**Space.** Three replicas take 900 of the 1,150 bytes of the flash budget. The index was first on the drives only if it did not
+take a version beyond that budget, which made [lookups depend on the store](bugs/id-lookups-need-store.md) beside empty drives. It is now
+there unless it takes the version beyond half of its drive space. Otherwise nodes read the same pages from the store.
+A fleet whose overlap fills its drives thus pays the store's latency for each lookup. Lookup latency has not been measured.
 
 The build's peak use of the store grows by the shuffled records and the pages, about 1.1 to 1.5 times a float32 input.

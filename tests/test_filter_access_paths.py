@@ -133,13 +133,16 @@ def test_attributes_share_value_lists_if_flash_has_no_room(cluster, dataset, reg
 
 
 def test_filter_on_an_updated_attribute_needs_no_store(cluster, regions, tmp_path):
-    # At this dimension, the id index alone would exceed the flash budget, and stays in the store.
     dataset = generate_dataset(tmp_path, ROW_COUNT, dimension=32, query_count=30)
     attributes = generate_attributes(np.random.default_rng(0), regions[:ROW_COUNT])
     index = WrittenIndex(
         cluster, "stored", dataset.base, attributes, "ip", queries=dataset.learn_path,
         k_range=f"{K}:{K}", max_excluded_ids=20, partition_vectors=5000, shards=3, shard_overlap=1,
     )  # fmt: skip
+    cluster.run("set-quota", "stored", size_mb=60)
+    assert any(
+        "the id index stays" in text for text in cluster.run_json("rebuild", "stored")["warnings"]
+    )
     index.update([7], {"price": [5000]})
     build_directory = cluster.directory / "store/builds/stored"
     hidden_directory = build_directory.rename(tmp_path / "hidden")

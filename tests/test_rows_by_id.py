@@ -98,25 +98,29 @@ def test_response_of_several_messages_has_one_revision(cluster):
     assert len(revisions) == 20
 
 
-def test_id_index_that_exceeds_the_flash_budget_is_read_from_the_store(cluster):
+def test_id_index_is_read_from_the_store_only_if_the_drive_space_is_too_small(cluster):
     def get_drive_reads():
         nodes = [fetch_node_stats(cluster.directory, name) for name in ("node0", "node1")]
         return sum(drive.read_count for node in nodes for drive in node.drives)
 
-    def build_and_get(index, copies):
+    def build_and_get(copies):
         options = {"copies": copies, "bits_per_dimension": 6, "no_precise_lists": True}
-        row_bytes = build_index(cluster, index, 10_000, **options)["summary"]["list_bytes"] / 10_000
+        build = build_index(cluster, "sized", 10_000, **options)
         previous_count = get_drive_reads()
-        rows = cluster.connect().get(index, IDS[:50])
+        rows = cluster.connect().get("sized", IDS[:50])
         assert (rows.vectors == VECTORS[:50].astype(np.float16)).all()
-        return row_bytes, get_drive_reads() - previous_count
+        is_on_drives = get_drive_reads() > previous_count
+        assert is_on_drives != any("the id index stays" in text for text in build["warnings"])
+        return build["summary"]["list_bytes"] / 10_000, is_on_drives
 
-    small_bytes, small_read_count = build_and_get("small", 8)
-    medium_bytes, medium_read_count = build_and_get("medium", 12)
-    assert small_read_count > 0 and medium_read_count > 0
+    small_bytes, is_small_on_drives = build_and_get(8)
+    medium_bytes, is_medium_on_drives = build_and_get(12)
+    assert is_small_on_drives and is_medium_on_drives
     # Only the id index, of about 150 bytes for each row, takes this version beyond 1,150 bytes.
     copies = 12 + round(4 * (1150 + 75 - medium_bytes) / (medium_bytes - small_bytes))
-    assert build_and_get("large", copies)[1] == 0
+    assert build_and_get(copies)[1]
+    cluster.run("set-quota", "sized", size_mb=20)
+    assert not build_and_get(copies)[1]
 
 
 def test_every_client_returns_the_rows_in_the_order_of_the_ids(cluster, client):

@@ -10,4 +10,4 @@ That rounding decided the location.
 
 **Fix.** A version counts as beyond the budget only from 5% above it. Such fleets now always read rows by id from the store, as documented.
 
-**Test.** `IdIndexLocationTest.StaysInTheStoreIfTheListsFillTheFlashBudget`.
+**Superseded.** The location now [depends only on the drive space](id-lookups-need-store.md).

@@ -29,6 +29,7 @@
 #include "catalog/records.h"
 #include "control/testing/simulated_workers.h"
 #include "dataset/testing/dataset_files.h"
+#include "index/codec_selection/codec_selection.h"
 #include "serve/frontend/routing_service.h"
 #include "serve/state/shard_replica.h"
 #include "storage/objects/counting_store.h"
@@ -343,6 +344,11 @@ absl::Status RunBenchmark(const std::filesystem::path& directory) {
   spec.set_inputs(0, (directory / "input").string());
   spec.clear_partition_vector_count();
   spec.set_max_extra_thread_count(7);
+  // The drives of the projected fleet have the flash budget for each version, and no spare space.
+  spec.set_replica_count(2);
+  spec.set_max_overlapping_bytes(
+      static_cast<uint64_t>(kFlashBudgetBytes * std::max(1.0, dimension / kBudgetDimension) *
+                            absl::GetFlag(FLAGS_vectors) / spec.replica_count()));
   WriteEmptyInput(spec.inputs(0), static_cast<uint64_t>(absl::GetFlag(FLAGS_vectors)), dimension);
   SyntheticBuild build(spec, tasks, *store, directory / "store");
   ASSIGN_OR_RETURN(const pb::ObjectRef manifest, build.RunStages());

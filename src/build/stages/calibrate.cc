@@ -13,6 +13,7 @@
 #include "build/stages/draft_manifest.h"
 #include "build/stages/drift_correction.h"
 #include "build/stages/exact_neighbors.h"
+#include "build/stages/id_index.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
@@ -172,7 +173,9 @@ absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history) {
     AddBlob(block, task);
     AddBlobs(assign->blobs.Find(pb::BLOB_NEIGHBORS, GetNeighborKey(layout, query)), task);
   }
-  return stage.Finish();
+  StagePlan plan = stage.Finish();
+  if (state_blob.empty()) AddIdIndexWarning(draft, plan.warnings);
+  return plan;
 }
 
 absl::Status RunMeasureTask(TaskContext& context) {

@@ -14,7 +14,6 @@
 #include "build/task/task_limits.h"
 #include "build/verification/multiset_digest.h"
 #include "catalog/records.h"
-#include "index/codec_selection/codec_selection.h"
 #include "index/id_index/id_pages.h"
 #include "index/id_index/row_record.h"
 #include "index/kernels/kmeans.h"
@@ -25,9 +24,6 @@ namespace {
 
 // Of the drive space of a version. The rest is for growth and for other indexes.
 constexpr double kMaxDriveShare = 0.5;
-// Shards that were sized to fill the flash budget exceed it by up to this factor, because they hold
-// whole groups.
-constexpr double kMaxRoundingFactor = 1.05;
 
 absl::StatusOr<BlobSpan> GetStoredRowSegments(BuildHistory& history) {
   ASSIGN_OR_RETURN(const BlobSet* blobs, GetStoredRowBlobs(history));
@@ -126,19 +122,21 @@ absl::Status SetIdBuckets(BuildHistory& history, pb::VersionManifest& manifest) 
 }
 
 void ChooseIdIndexLocation(const pb::BuildSpec& spec, pb::VersionManifest& manifest) {
-  const double budget_bytes = kFlashBudgetBytes * static_cast<double>(manifest.vector_count()) *
-                              std::max(1.0, manifest.dimension() / kBudgetDimension);
+  // SumReplicaBytes includes the id index only with this flag.
+  manifest.mutable_id_index()->set_is_on_drives(true);
+  if (!spec.has_max_overlapping_bytes()) return;
   const double drive_bytes =
-      spec.has_max_overlapping_bytes()
-          ? static_cast<double>(spec.max_overlapping_bytes()) * spec.replica_count()
-          : HUGE_VAL;
-  pb::IdIndex& id_index = *manifest.mutable_id_index();
-  id_index.set_is_on_drives(false);
-  const bool exceeds_budget = SumReplicaBytes(spec, manifest) > kMaxRoundingFactor * budget_bytes;
-  id_index.set_is_on_drives(true);
-  const double byte_count = SumReplicaBytes(spec, manifest);
-  id_index.set_is_on_drives((exceeds_budget || byte_count <= budget_bytes) &&
-                            byte_count <= kMaxDriveShare * drive_bytes);
+      static_cast<double>(spec.max_overlapping_bytes()) * spec.replica_count();
+  manifest.mutable_id_index()->set_is_on_drives(SumReplicaBytes(spec, manifest) <=
+                                                kMaxDriveShare * drive_bytes);
+}
+
+void AddIdIndexWarning(const pb::VersionManifest& manifest, std::vector<std::string>& warnings) {
+  if (manifest.id_index().buckets().empty() || manifest.id_index().is_on_drives()) return;
+  warnings.emplace_back(
+      "the id index stays in the object store, because the version would otherwise exceed half of "
+      "its drive space; `get` and `query_id` fail during a store outage, until a rebuild with more "
+      "drive space");
 }
 
 absl::Status CheckIdBuckets(BuildHistory& history, const StageOutput& read_back,

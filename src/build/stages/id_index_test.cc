@@ -6,10 +6,11 @@ namespace flashvec {
 namespace {
 
 // For two replicas of one shard, whose id index takes 300 bytes for each vector.
-bool IsIdIndexOnDrives(uint64_t list_bytes_per_vector) {
+bool IsIdIndexOnDrives(uint64_t list_bytes_per_vector, uint64_t drive_bytes_per_vector) {
   constexpr uint64_t kVectorCount = 1'000'000;
   pb::BuildSpec spec;
   spec.set_replica_count(2);
+  spec.set_max_overlapping_bytes(drive_bytes_per_vector * kVectorCount);
   pb::VersionManifest manifest;
   manifest.set_dimension(64);
   manifest.set_vector_count(kVectorCount);
@@ -21,11 +22,11 @@ bool IsIdIndexOnDrives(uint64_t list_bytes_per_vector) {
   return manifest.id_index().is_on_drives();
 }
 
-TEST(IdIndexLocationTest, StaysInTheStoreIfTheListsFillTheFlashBudget) {
-  EXPECT_TRUE(IsIdIndexOnDrives(270));
-  EXPECT_FALSE(IsIdIndexOnDrives(574));
-  EXPECT_FALSE(IsIdIndexOnDrives(576));
-  EXPECT_TRUE(IsIdIndexOnDrives(700));
+TEST(IdIndexLocationTest, DependsOnlyOnTheDriveSpace) {
+  for (const uint64_t list_bytes : {270, 574, 576, 700}) {
+    EXPECT_TRUE(IsIdIndexOnDrives(list_bytes, 2 * (list_bytes + 300)));
+    EXPECT_FALSE(IsIdIndexOnDrives(list_bytes, 2 * (list_bytes + 300) - 1));
+  }
 }
 
 }  // namespace

@@ -67,10 +67,10 @@ Task<absl::Status> ReadPagesFromStore(ThreadContext& context, ShardScope scope,
   co_return absl::OkStatus();
 }
 
-// The store supplies the pages that the drives lack or have damaged.
+// The store supplies the pages that this node's drives lack or have damaged.
 Task<absl::Status> ReadPages(ShardSearcher& searcher, ShardScope scope, std::vector<ListId> ids,
                              PageConsumer consume_page) {
-  if (scope.data().manifest().id_index().is_on_drives()) {
+  if (scope.data().manifest().id_index().is_on_drives() && scope.route().local != nullptr) {
     const size_t byte_count = ids.size() * scope.data().codec().list_bytes();
     AdmissionTicket ticket(searcher.context().admission, scope.priority, scope.deadline);
     CO_RETURN_IF_ERROR(co_await ticket.AdmitScan(byte_count));
@@ -121,17 +121,20 @@ struct ShardLookup {
 };
 
 Task<absl::Status> RunLookup(ShardSearcher& searcher, ShardScope scope, const ShardLookup& lookup) {
-  const bool is_local =
-      lookup.request.revision() > 0
-          ? scope.pinned.delta->shard_rows.contains(scope.shard)
-          : scope.route().local != nullptr || !scope.data().manifest().id_index().is_on_drives();
+  const bool has_written_rows = lookup.request.revision() > 0;
+  bool is_local = has_written_rows ? scope.pinned.delta->shard_rows.contains(scope.shard)
+                                   : scope.route().local != nullptr ||
+                                         !scope.data().manifest().id_index().is_on_drives();
   pb::ShardResponse response;
-  if (is_local) {
-    CO_ASSIGN_OR_RETURN(response, co_await AnswerRowLookup(searcher, scope, lookup.request));
-  } else {
+  if (!is_local) {
     const CallResult call = co_await searcher.context().peers.CallShard(
         scope, pb::NODE_METHOD_LOOK_UP_ROWS, lookup.request, response);
-    CO_RETURN_IF_ERROR(call.status);
+    // The store replaces a shard without a replica.
+    is_local = absl::IsUnavailable(call.status) && !has_written_rows;
+    if (!is_local) CO_RETURN_IF_ERROR(call.status);
+  }
+  if (is_local) {
+    CO_ASSIGN_OR_RETURN(response, co_await AnswerRowLookup(searcher, scope, lookup.request));
   }
   if (response.blocks_size() != lookup.request.block_ids_size()) {
     co_return absl::InternalError(absl::StrFormat("shard %d returned %d rows for %d ids",
