@@ -44,6 +44,10 @@ class LogSubscription {
   // The highest revision that is known to exist, applied or not.
   virtual uint64_t GetHeadRevision() const = 0;
 
+  // A request waits for `revision`, which may not exist. Unless the leader sends it soon, the
+  // follower reads the store. Does not block.
+  virtual void RequestRevision(uint64_t revision) const = 0;
+
   virtual uint64_t GetAppliedRecordCount() const = 0;
 
   // Why the next record cannot be read, as in log_reader.h; the follower keeps trying. ABORTED is

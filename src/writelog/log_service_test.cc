@@ -224,6 +224,24 @@ TEST_F(LogServiceTest, ALeaderProvesFreshnessWithoutTheStoreUntilItIsDeposed) {
   EXPECT_THAT(AppendId(2), IsError(StatusCode::kUnavailable, "deposed"));
 }
 
+TEST_F(LogServiceTest, AFollowerReadsARequestedRevisionThatTheLeaderHasNotSent) {
+  Subscriber subscriber(follower_);
+  subscriber.WaitForIds(1);
+  // The leader then vouches for revision 1, and neither side reads the store again.
+  std::this_thread::sleep_for(kFencingDelay + std::chrono::seconds(2));
+  LogWriter writer(StoredLog(store_, "items"), catalog_->term);
+  ASSERT_OK(writer.RefreshHead());
+  pb::AppendRequest call = CreateDeleteCall(2, 2);
+  ASSERT_EQ(writer.AppendCalls({&call, 1}).front().value(), 2);
+
+  subscriber->RequestRevision(UINT64_MAX);
+  EXPECT_TRUE(WaitUntil([&] {
+    subscriber->RequestRevision(2);
+    return subscriber->GetAppliedRecordCount() == 2;
+  }));
+  EXPECT_EQ(subscriber->GetHeadRevision(), 2);
+}
+
 TEST_F(LogServiceTest, RefusesNewWritesWhileAFollowerIsFull) {
   follower_.SetWriteRefusal("items", "no memory");
   uint64_t id = 1;

@@ -20,6 +20,10 @@ constexpr Duration kPollRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kReadRetryDelay = std::chrono::milliseconds(500);
 // The store is read once the leader's last observation is this old. It is normally under 1.5 s.
 constexpr Duration kMaxObservationAge = std::chrono::seconds(3);
+// The leader sends a segment to all nodes within milliseconds. The store is read for a requested
+// revision that takes longer, and at most once in the second duration if the store lacks it.
+constexpr Duration kRequestedRevisionDelay = std::chrono::milliseconds(20);
+constexpr Duration kMissingRevisionDelay = std::chrono::milliseconds(250);
 // The speed of a subscription is a moving average over about this many bytes of WriteCost, and
 // starts at that of upserts.
 constexpr double kSpeedWindowBytes = 4 << 20;
@@ -96,6 +100,19 @@ class PollingFollower::SubscriptionHandle final : public LogSubscription {
   uint64_t GetHeadRevision() const override {
     const std::lock_guard lock(follower_.mutex_);
     return subscription_->log.head_revision;
+  }
+
+  void RequestRevision(uint64_t revision) const override {
+    // The caller repeats the call while it waits.
+    const std::unique_lock lock(follower_.mutex_, std::try_to_lock);
+    if (!lock) return;
+    Log& log = subscription_->log;
+    if (log.requested_revision <= log.head_revision && revision > log.head_revision) {
+      log.requested_revision = revision;
+      log.request_read_time =
+          std::max(log.request_read_time, GetLeaseTime() + kRequestedRevisionDelay);
+    }
+    follower_.StartRequestedHeadRead(log);
   }
 
   uint64_t GetAppliedRecordCount() const override { return subscription_->applied_record_count; }
@@ -200,11 +217,24 @@ void PollingFollower::StartHeadReadIfStale(Log& log) {
   if (!may_miss_segments && log.observation_time >= now - kMaxObservationAge) {
     return SetHeadError(log, absl::OkStatus());
   }
+  StartHeadRead(log);
+}
+
+void PollingFollower::StartRequestedHeadRead(Log& log) {
+  if (log.requested_revision > log.head_revision && GetLeaseTime() >= log.request_read_time) {
+    StartHeadRead(log);
+  }
+}
+
+void PollingFollower::StartHeadRead(Log& log) {
   if (log.subscriptions.empty() || std::exchange(log.is_reading_head, true)) return;
-  store_pool_.PostTask([this, &log] {
+  store_pool_.PostTask([this, &log, requested_revision = log.requested_revision] {
     ReadHeadRevision(log.stored.index()).IgnoreError();
     const std::lock_guard lock(mutex_);
     log.is_reading_head = false;
+    if (requested_revision <= log.head_revision) return;
+    log.requested_revision = 0;
+    log.request_read_time = GetLeaseTime() + kMissingRevisionDelay;
   });
 }
 
@@ -227,6 +257,7 @@ void PollingFollower::MaintainLogs() {
         log.observation_time == LeaseTime::min() ? LeaseTime::min() : report_time_;
     ObserveHead(log, log.leader_revision, log.is_verified ? leader_time_ : report_time);
     StartHeadReadIfStale(log);
+    StartRequestedHeadRead(log);
   }
 }
 

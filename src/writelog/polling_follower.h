@@ -73,6 +73,9 @@ class PollingFollower final : public LogFollower {
     LeaseTime observation_time = LeaseTime::min();
     // When the store last showed a revision that no leader had sent.
     LeaseTime growth_time = LeaseTime::min();
+    // While this is above `head_revision`, the head is read at `request_read_time`.
+    uint64_t requested_revision = 0;
+    LeaseTime request_read_time = LeaseTime::min();
     bool is_reading_head = false;
     absl::Status head_error;
     // From the leader and not yet applied by every subscription, by last revision.
@@ -97,6 +100,8 @@ class PollingFollower final : public LogFollower {
   void ObserveHead(Log& log, uint64_t head_revision, LeaseTime time);
   void SetHeadError(Log& log, const absl::Status& error);
   void StartHeadReadIfStale(Log& log);
+  void StartRequestedHeadRead(Log& log);
+  void StartHeadRead(Log& log);
   // Called after any change of `log` or of its subscriptions.
   void UpdateLog(Log& log);
   void StartDelivery(const std::shared_ptr<Subscription>& subscription);

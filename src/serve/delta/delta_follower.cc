@@ -126,8 +126,10 @@ void DeltaFollower::ReportMemory(size_t byte_count) {
 absl::StatusOr<std::shared_ptr<const DeltaSnapshot>> DeltaFollower::PinSnapshot(
     uint64_t min_revision, Duration max_wait) const {
   RETURN_IF_ERROR(subscription_->CheckFreshness());
-  return delta_.GetSnapshot(Clock::now() + max_wait - VersionDelta::kSnapshotRetention,
-                            min_revision);
+  std::shared_ptr<const DeltaSnapshot> snapshot =
+      delta_.GetSnapshot(Clock::now() + max_wait - VersionDelta::kSnapshotRetention, min_revision);
+  if (snapshot->revision < min_revision) subscription_->RequestRevision(min_revision);
+  return snapshot;
 }
 
 v1::VersionWriteStats DeltaFollower::GetStats() const {

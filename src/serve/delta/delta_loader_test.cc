@@ -19,6 +19,7 @@ struct FakeSubscription final : LogSubscription {
   absl::Status CheckFreshness() const override { return freshness; }
   bool HasCaughtUp() const override { return has_caught_up; }
   uint64_t GetHeadRevision() const override { return 0; }
+  void RequestRevision(uint64_t /*revision*/) const override {}
   uint64_t GetAppliedRecordCount() const override { return 0; }
   absl::Status GetError() const override { return error; }
 

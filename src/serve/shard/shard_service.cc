@@ -43,6 +43,7 @@ Task<absl::StatusOr<std::shared_ptr<const DeltaSnapshot>>> WaitForRevision(
     if (version->delta != nullptr) {
       std::shared_ptr<const DeltaSnapshot> snapshot = version->delta->delta().GetSnapshot();
       if (snapshot->revision >= request.revision()) co_return snapshot;
+      version->delta->subscription().RequestRevision(request.revision());
     }
     if (context.loop.GetTime() >= end_time ||
         (version->delta != nullptr && !version->delta->subscription().CheckFreshness().ok())) {
