@@ -179,8 +179,7 @@ def test_commands_write_for_builds_that_are_not_published_yet(start_cluster, tmp
         return {"input": path, "model_tag": "v2", "attribute_columns": "price"}
 
     # The column of the served tag must not be taken for that of the running build.
-    assert "--embedding-column" in cluster.run_failing("upsert", "pending", **write_row(0))
-    cluster.run("upsert", "pending", embedding_column="new", **write_row(0))
+    cluster.run("upsert", "pending", **write_row(0))
     cluster.resume("worker0")
     cluster.run("attach", "pending", version)
     cluster.run("upsert", "pending", **write_row(1))

@@ -99,13 +99,22 @@ RawSearchRequest = derive_raw_message_type(search_pb2.SearchRequest)
 RawSearchResponse = derive_raw_message_type(search_pb2.SearchResponse)
 
 
+def replace_masked_values(values: Any) -> Any:
+    """Replaces masked components, which `np.asarray` would unmask, by NaN."""
+    if isinstance(values, np.ma.MaskedArray):
+        return np.where(np.ma.getmaskarray(values), np.nan, values.data)
+    if isinstance(values, list | tuple) and np.ma.MaskedArray in set(map(type, values)):
+        return list(map(replace_masked_values, values))
+    return values
+
+
 def convert_queries(values: npt.ArrayLike, *, axis_count: int) -> Vectors:
     """Returns little-endian float32 for one query (one axis) or a batch (two axes).
 
     With one further axis, each query has several vectors.
     """
     name = "query" if axis_count == 1 else "queries"
-    array = np.asarray(values)
+    array = np.asarray(replace_masked_values(values))
     if array.dtype.kind not in "fiu":
         raise InvalidArgumentError(f"{name} has dtype {array.dtype}; expected real numbers")
     has_vector_axis = array.ndim == axis_count + 1 and 0 < array.shape[-2] <= _MAX_VECTOR_COUNT

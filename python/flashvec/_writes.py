@@ -10,7 +10,14 @@ import numpy.typing as npt
 
 from flashvec._attributes import Attributes, encode_attributes
 from flashvec._errors import InvalidArgumentError
-from flashvec._messages import Ids, Vectors, check_timeout, compute_remaining_us, read_ids
+from flashvec._messages import (
+    Ids,
+    Vectors,
+    check_timeout,
+    compute_remaining_us,
+    read_ids,
+    replace_masked_values,
+)
 from flashvec._raw_messages import derive_raw_message_type
 from flashvec.v1 import write_service_pb2
 
@@ -62,7 +69,7 @@ def _convert_ids(ids: Ids) -> npt.NDArray[np.integer[Any]]:
 
 def _stack_rows(rows: Any) -> npt.NDArray[Any]:
     try:
-        return np.asarray(rows)
+        return np.asarray(replace_masked_values(rows))
     except ValueError:
         shapes = list(map(np.shape, rows))
         row = next(row for row, shape in enumerate(shapes) if shape != shapes[0])

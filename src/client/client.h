@@ -258,6 +258,8 @@ struct WriteBatch {
   std::string_view request_id;
   // Counted from the call, over all attempts.
   std::chrono::microseconds timeout = kDefaultClientWriteTimeout;
+  // Only for the command line; see v1.WriteRequest.
+  uint64_t space_fingerprint = 0;
 };
 
 struct WriteResult {

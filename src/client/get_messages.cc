@@ -32,6 +32,9 @@ absl::Status AppendPage(const v1::GetRequest& request, v1::GetResponse page,
     response = std::move(page);
     return absl::OkStatus();
   }
+  if (page.denylist_revision() != response.denylist_revision()) {
+    return absl::AbortedError("the denylist has changed between two responses");
+  }
   response.mutable_found()->MergeFrom(page.found());
   response.mutable_vectors()->MergeFrom(page.vectors());
   for (int column = 0; column < page.attributes_size(); ++column) {

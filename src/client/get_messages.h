@@ -11,7 +11,7 @@ namespace flashvec {
 v1::GetRequest CreateGetRequest(const GetQuery& query);
 
 // Appends the rows of `page`, the response to `request`, to `response`, which is empty or of the
-// same version. Returns INTERNAL if it is malformed.
+// same version. Returns INTERNAL if it is malformed, and ABORTED if it has another denylist.
 absl::Status AppendPage(const v1::GetRequest& request, v1::GetResponse page,
                         v1::GetResponse& response);
 

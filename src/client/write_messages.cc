@@ -23,6 +23,7 @@ absl::StatusOr<v1::WriteRequest> CreateWriteRequest(const WriteBatch& batch) {
   request.set_index(batch.index);
   request.set_model_tag(batch.model_tag);
   request.set_request_id(batch.request_id);
+  request.set_space_fingerprint(batch.space_fingerprint);
   request.mutable_ids()->Add(batch.ids.begin(), batch.ids.end());
   request.set_has_signed_ids(
       batch.has_signed_ids &&

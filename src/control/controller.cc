@@ -69,7 +69,9 @@ class ElectedController final : public Controller {
         admin_service_(CreateAdminService(
             fleet_, log_leader_, std::bind_front(&ElectedController::Publish, this),
             [this] { return dependencies_.GetWarnings(); }, *security_)),
-        schema_service_(CreateSchemaService(fleet_, log_leader_, *store_, *security_)),
+        schema_service_(CreateSchemaService(
+            fleet_, log_leader_, std::bind_front(&ElectedController::ReadBuildSettings, this),
+            *store_, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
         worker_service_(CreateWorkerService(builds_, *security_)),
         log_service_(CreateLogService(log_leader_, *security_)) {}
@@ -199,6 +201,11 @@ class ElectedController final : public Controller {
                                         const std::stop_token& stop_token) {
     ASSIGN_OR_RETURN(const std::shared_ptr<BuildManager> builds, builds_.Get());
     return builds->Publish(request, stop_token);
+  }
+
+  absl::StatusOr<v1::StartBuildRequest> ReadBuildSettings(const v1::GetBuildRequest& request) {
+    ASSIGN_OR_RETURN(const std::shared_ptr<BuildManager> builds, builds_.Get());
+    return builds->GetBuildSettings(request);
   }
 
   absl::Status WaitUntilTermEnds(const Leadership& leadership, const std::stop_token& stop_token) {

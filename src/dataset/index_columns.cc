@@ -26,11 +26,24 @@ IndexColumns GetIndexColumns(const pb::VersionManifest& manifest) {
   return columns;
 }
 
-absl::StatusOr<std::vector<std::string>> ReadColumnNames(const InputFile& file) {
+absl::StatusOr<std::vector<std::string>> ReadColumnNames(const InputFile& file,
+                                                         std::vector<std::string> index_columns) {
   const auto reader = VectorReader::Open(file, {.ignores_ids = true, .ignores_vectors = true});
   if (absl::IsInvalidArgument(reader.status())) return std::vector<std::string>();
   RETURN_IF_ERROR(reader.status());
-  return (*reader)->schema().other_columns;
+  std::vector<std::string> names = (*reader)->schema().other_columns;
+  std::erase_if(index_columns, [&](const std::string& name) {
+    return name.empty() || absl::c_contains(names, name);
+  });
+  if (index_columns.empty()) return names;
+  // Writers such as Spark omit a field that is null.
+  RETURN_IF_ERROR((*reader)->VisitOtherColumns([&](std::span<const std::string> row_names) {
+    for (const std::string& name : index_columns) {
+      if (absl::c_contains(row_names, name) && !absl::c_contains(names, name))
+        names.push_back(name);
+    }
+  }));
+  return names;
 }
 
 bool IsDefaultIdColumn(std::string_view name) { return absl::EqualsIgnoreCase(name, "id"); }

@@ -26,8 +26,9 @@ struct IndexColumns {
 IndexColumns GetIndexColumns(const pb::VersionManifest& manifest);
 
 // Empty for a matrix, and for a file without rows or with an error that its reader will report. In
-// JSON Lines, the fields of the first row.
-absl::StatusOr<std::vector<std::string>> ReadColumnNames(const InputFile& file);
+// JSON Lines, the fields of the first row, and those of `index_columns` that any other row has.
+absl::StatusOr<std::vector<std::string>> ReadColumnNames(const InputFile& file,
+                                                         std::vector<std::string> index_columns);
 
 // Whether `name` is "id", in any letter case.
 bool IsDefaultIdColumn(std::string_view name);

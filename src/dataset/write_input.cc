@@ -29,6 +29,32 @@ namespace {
 
 using Names = std::vector<std::string>;
 
+// Returns the columns of the index that no option replaces.
+Names ListInheritedColumns(const WriteInputOptions& options) {
+  Names names;
+  if (options.embedding_column.empty() && options.dimension != 0) {
+    names.push_back(options.index_columns.embedding_column);
+  }
+  if (options.id_column.empty() && !options.ids_file && !options.first_row_id) {
+    names.push_back(options.index_columns.id_column);
+  }
+  return names;
+}
+
+// A file that lacks a column of the index would supply another key, or another model's vectors.
+absl::Status CheckSameColumns(const InputFile& first_file, const VectorReaderOptions& first_options,
+                              const InputFile& file, const VectorReaderOptions& options) {
+  for (const auto& [option, member] :
+       {std::pair("--id-column", &VectorReaderOptions::id_column),
+        std::pair("--embedding-column", &VectorReaderOptions::embedding_column)}) {
+    if (first_options.*member == options.*member) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "only one of %s and %s has the index's column '%s'; pass %s, or write them separately",
+        first_file.path, file.path, std::max(first_options.*member, options.*member), option));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<VectorReaderOptions> CreateReaderOptions(const WriteInputOptions& options,
                                                         const InputFile& file,
                                                         const Names& column_names) {
@@ -36,7 +62,7 @@ absl::StatusOr<VectorReaderOptions> CreateReaderOptions(const WriteInputOptions&
                              .id_column = options.id_column,
                              .ignores_ids = options.ids_file || options.first_row_id,
                              .ignores_vectors = options.dimension == 0};
-  if (result.embedding_column.empty()) {
+  if (result.embedding_column.empty() && !result.ignores_vectors) {
     result.embedding_column = InheritColumn(options.index_columns.embedding_column, column_names);
   }
   if (result.id_column.empty() && !result.ignores_ids) {
@@ -187,6 +213,8 @@ absl::StatusOr<WriteInput> WriteInput::Open(WriteInputOptions options) {
   for (const File& file : input.files_) {
     const Names& names = file.reader_options.attribute_columns;
     const File& first_file = input.files_[0];
+    RETURN_IF_ERROR(CheckSameColumns(first_file.input, first_file.reader_options, file.input,
+                                     file.reader_options));
     // An update would set the attribute to null in the rows of the file that lacks it.
     if (input.options_.dimension == 0 && names != first_file.reader_options.attribute_columns) {
       return absl::InvalidArgumentError(
@@ -212,12 +240,18 @@ absl::StatusOr<WriteInput> WriteInput::Open(WriteInputOptions options) {
 
 absl::Status WriteInput::AddFile(const InputFile& input) {
   File file{.input = input, .first_row = row_count_};
-  ASSIGN_OR_RETURN(const Names column_names, ReadColumnNames(input));
+  ASSIGN_OR_RETURN(const Names column_names,
+                   ReadColumnNames(input, ListInheritedColumns(options_)));
   ASSIGN_OR_RETURN(file.reader_options, CreateReaderOptions(options_, input, column_names));
   ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(input));
   file.reader_options.expected_file_bytes = source.size();
   ASSIGN_OR_RETURN(auto reader, VectorReader::Open(input, file.reader_options));
   const VectorSchema schema = reader->schema();
+  for (const std::string& name : ListInheritedColumns(options_)) {
+    if (absl::c_contains(schema.other_columns, name) && !absl::c_contains(column_names, name)) {
+      return absl::UnavailableError(input.path + " has changed");
+    }
+  }
   constexpr uint64_t kRangeRowCount = 4096;
   ASSIGN_OR_RETURN(file.ranges, reader->SplitRows(kRangeRowCount));
   if (file.ranges.empty()) return absl::OkStatus();

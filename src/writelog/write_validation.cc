@@ -228,6 +228,10 @@ uint64_t HashContents(const pb::WriteRecord& record, const v1::WriteRequest& req
 
 }  // namespace
 
+uint64_t GetSpaceFingerprint(const WriteSchema& schema) {
+  return HashBytes(schema.model_tag, schema.space_id) | 1;
+}
+
 absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::WriteRequest request,
                                                       const pb::VersionManifest& manifest,
                                                       PendingTarget pending) {
@@ -246,6 +250,13 @@ absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::Wr
     RETURN_IF_ERROR(CheckIdType(request, manifest));
     const WriteSchema schema =
         pending.receives_vectors ? *pending.schema : GetWriteSchema(manifest);
+    if (request.space_fingerprint() != 0 &&
+        request.space_fingerprint() != GetSpaceFingerprint(schema)) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "since the command started, upserts reach another model tag or embedding space, that of "
+          "version %d; check that the input has the vectors of its model",
+          manifest.version()));
+    }
     RETURN_IF_ERROR(CheckVectors(request, schema));
     record.set_model_tag(schema.model_tag);
     record.set_space_id(schema.space_id);

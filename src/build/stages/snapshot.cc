@@ -104,7 +104,7 @@ absl::Status ClearAbsentInheritedColumns(const pb::BuildSpec& spec,
   std::vector<std::string> columns;
   for (size_t index = 0; index < uris.size() && columns.empty(); ++index) {
     ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris[index]));
-    ASSIGN_OR_RETURN(columns, ReadColumnNames(file));
+    ASSIGN_OR_RETURN(columns, ReadColumnNames(file, {spec.id_column(), spec.embedding_column()}));
   }
   if (spec.inherits_embedding_column()) {
     snapshot.set_embedding_column(InheritColumn(spec.embedding_column(), columns));
@@ -115,14 +115,17 @@ absl::Status ClearAbsentInheritedColumns(const pb::BuildSpec& spec,
 
 // The columns that ClearAbsentInheritedColumns has cleared must be absent from every file.
 absl::Status CheckInheritedColumns(const pb::BuildSpec& spec, const pb::Snapshot& snapshot,
-                                   const InspectedFile& file) {
+                                   const std::string& uri, ObjectStore& store) {
   for (const auto& [option, name, used_name] :
        {std::tuple("--id-column", spec.id_column(), snapshot.id_column()),
         std::tuple("--embedding-column", spec.embedding_column(), snapshot.embedding_column())}) {
-    if (name == used_name || InheritColumn(name, file.schema.other_columns).empty()) continue;
-    return absl::InvalidArgumentError(
-        absl::StrCat(file.file.file().uri(), " has the served version's column '", name,
-                     "', but the first file lacks it; pass ", option));
+    if (name == used_name) continue;
+    ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
+    ASSIGN_OR_RETURN(const std::vector<std::string> columns, ReadColumnNames(file, {name}));
+    if (InheritColumn(name, columns).empty()) continue;
+    return absl::InvalidArgumentError(absl::StrCat(uri, " has the served version's column '", name,
+                                                   "', but the first file lacks it; pass ",
+                                                   option));
   }
   return absl::OkStatus();
 }
@@ -403,8 +406,11 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
     return absl::InvalidArgumentError(
         absl::StrCat(status.message(), "; omit a file that is not input with --exclude"));
   };
-  const auto inspect_file = [&](size_t index, int64_t max_decoder_bytes) {
-    return add_advice(InspectFile(snapshot, uris[index], store, max_decoder_bytes, files[index]));
+  const auto inspect_file = [&](size_t index, int64_t max_decoder_bytes) -> absl::Status {
+    RETURN_IF_ERROR(
+        add_advice(InspectFile(snapshot, uris[index], store, max_decoder_bytes, files[index])));
+    if (files[index].row_count == 0) return absl::OkStatus();
+    return CheckInheritedColumns(spec, snapshot, uris[index], store);
   };
   RETURN_IF_ERROR(
       DecodeInParallel(files.size(), kFileThreadCount, spec.worker_memory_bytes(), inspect_file));
@@ -419,7 +425,6 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
     } else {
       if (schema.embedding_column.empty()) schema = file.schema;
       if (!preferred_embedding_column) RETURN_IF_ERROR(CheckSameKindOfEmbedding(file, schema));
-      RETURN_IF_ERROR(CheckInheritedColumns(spec, snapshot, file));
       RETURN_IF_ERROR(CheckInheritedAttributes(spec, file));
       RETURN_IF_ERROR(add_advice(AppendFile(std::move(file), snapshot)));
     }

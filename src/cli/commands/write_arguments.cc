@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/str_split.h>
 
+#include "cli/command.h"
 #include "dataset/file_order.h"
 #include "util/status_macros.h"
 #include "writelog/write_record.h"
@@ -40,7 +41,8 @@ void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments) {
   command.add_option("--exclude", arguments.selection.exclude_globs, "As in build")
       ->allow_extra_args(false)
       ->default_str("");
-  command.add_option("--expected-rows", arguments.expected_row_count, "As in build");
+  command.add_option("--expected-rows", arguments.expected_row_count, "As in build")
+      ->check(MakeRangeValidator(0, 1e15));
   command.add_flag("--allow-incomplete-export", arguments.selection.allows_incomplete_export,
                    "As in build");
   command.add_flag("--allow-table-files", arguments.selection.allows_table_files, "As in build");

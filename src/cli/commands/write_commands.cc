@@ -19,6 +19,7 @@
 #include "util/hash.h"
 #include "util/request_id.h"
 #include "util/status_macros.h"
+#include "writelog/write_validation.h"
 
 namespace flashvec {
 namespace {
@@ -45,6 +46,8 @@ struct RowSource {
   std::vector<std::string> attribute_names;
   // Returns the next rows that fit in one call.
   std::function<absl::StatusOr<VectorBatch>(size_t max_row_count)> read_rows;
+  // See v1::WriteRequest.
+  uint64_t space_fingerprint = 0;
 };
 
 struct RowInterval {
@@ -160,7 +163,8 @@ PendingCall StartCall(Client& client, WriteOperation operation, const WriteArgum
   const WriteBatch batch{.index = arguments.index,
                          .model_tag = arguments.model_tag,
                          .request_id = request_id,
-                         .timeout = GetCallTimeout(arguments)};
+                         .timeout = GetCallTimeout(arguments),
+                         .space_fingerprint = source.space_fingerprint};
   const auto promise = std::make_shared<std::promise<WriteResult>>();
   PendingCall call{{first_row, first_row + rows.ids.size()}, promise->get_future()};
   SendRows(client, operation, batch, source.attribute_names, rows,
@@ -301,11 +305,14 @@ absl::StatusOr<CommandResult> WriteFiles(const ClusterConnection& cluster, pb::W
   }
   const WriteOperation operation =
       kind == pb::WRITE_KIND_UPDATE ? WriteOperation::kUpdate : WriteOperation::kUpsert;
+  // The space of a tag that is not served is known only when its build has finished.
+  const uint64_t space_fingerprint =
+      schema.is_tag_pending() ? 0 : GetSpaceFingerprint(GetWriteSchema(schema.manifest()));
   RETURN_IF_ERROR(ValidateWriteInput(kind, std::move(schema), input));
   ASSIGN_OR_RETURN(CommandResult result,
                    WriteRows(cluster, operation, arguments,
                              {input.row_count(), input.attribute_names(),
-                              std::bind_front(&WriteInput::ReadRows, &input)}));
+                              std::bind_front(&WriteInput::ReadRows, &input), space_fingerprint}));
   result.json["attribute_columns"] = input.attribute_names();
   return result;
 }

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <chrono>
 #include <future>
+#include <ranges>
 #include <string>
+#include <utility>
 
 #include <absl/strings/str_cat.h>
 
@@ -29,6 +31,26 @@ uint64_t FindVersionForPendingTag(const pb::IndexRecord& index, const std::strin
     if (version == 0) version = tag.current_version();
   }
   return version;
+}
+
+// Returns the latest build from files for `model_tag` if it is running or has failed, and otherwise
+// the tag's newest version.
+uint64_t FindLatestExport(const pb::IndexRecord& index, const std::string& model_tag) {
+  for (const pb::BuildLogEntry& build : std::views::reverse(index.build_log())) {
+    if (!build.has_model_tag() || build.model_tag() != model_tag ||
+        build.state() == pb::BuildLogEntry::STATE_CANCELLED) {
+      continue;
+    }
+    if (build.state() < pb::BuildLogEntry::STATE_REGISTERED) return build.version();
+    break;
+  }
+  uint64_t newest_version = 0;
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().model_tag() == model_tag) {
+      newest_version = std::max(newest_version, version);
+    }
+  }
+  return newest_version;
 }
 
 void ClearLists(pb::VersionManifest& manifest) {
@@ -57,8 +79,13 @@ v1::VersionSummary SummarizeSchema(const WriteSchema& schema) {
 class SchemaService final : public pb::SchemaService::Service {
  public:
   SchemaService(const LeaderScoped<FleetManager>& fleet, const LeaderScoped<LogLeader>& log_leader,
-                ObjectStore& store, const Security& security)
-      : fleet_(fleet), log_leader_(log_leader), store_(store), security_(security) {}
+                BuildSettingsReader read_build_settings, ObjectStore& store,
+                const Security& security)
+      : fleet_(fleet),
+        log_leader_(log_leader),
+        read_build_settings_(std::move(read_build_settings)),
+        store_(store),
+        security_(security) {}
 
   grpc::Status GetSchema(grpc::ServerContext* context, const pb::GetSchemaRequest* request,
                          pb::IndexSchema* response) override {
@@ -136,24 +163,37 @@ class SchemaService final : public pb::SchemaService::Service {
     return absl::OkStatus();
   }
 
-  // The embedding column of another tag has the vectors of another model.
+  // Those of the tag's latest build from files. Another tag may have another model's vectors, and
+  // another key, in the columns of the same table.
   absl::Status SetPendingColumns(const pb::IndexRecord& index, const std::string& model_tag,
                                  pb::InputSource& source) const {
-    source.clear_embedding_column();
-    uint64_t newest_version = 0;
-    for (const auto& [version, record] : index.versions()) {
-      if (record.summary().model_tag() != model_tag) continue;
-      newest_version = std::max(newest_version, version);
+    source.Clear();
+    const uint64_t version = FindLatestExport(index, model_tag);
+    if (const auto record = index.versions().find(version); record != index.versions().end()) {
+      ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store_, GetManifestRef(record->second)));
+      source = manifest.source();
+      return absl::OkStatus();
     }
-    if (newest_version == 0) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const auto manifest,
-                     ReadManifest(store_, GetManifestRef(index.versions().at(newest_version))));
-    source = manifest.source();
+    v1::GetBuildRequest request;
+    request.set_index(index.name());
+    request.set_version(version);
+    const absl::StatusOr<v1::StartBuildRequest> settings =
+        version != 0 ? read_build_settings_(request) : absl::NotFoundError("the tag has no build");
+    if (!absl::IsNotFound(settings.status())) RETURN_IF_ERROR(settings.status());
+    if (settings.ok()) {
+      source.set_id_column(settings->id_column());
+      source.set_embedding_column(settings->embedding_column());
+    }
+    if (!settings.ok() || !settings->ids_file().empty() ||
+        settings->input_options().use_row_index_ids()) {
+      source.set_has_unused_id_column(true);
+    }
     return absl::OkStatus();
   }
 
   const LeaderScoped<FleetManager>& fleet_;
   const LeaderScoped<LogLeader>& log_leader_;
+  const BuildSettingsReader read_build_settings_;
   ObjectStore& store_;
   const Security& security_;
 };
@@ -162,8 +202,10 @@ class SchemaService final : public pb::SchemaService::Service {
 
 std::unique_ptr<grpc::Service> CreateSchemaService(const LeaderScoped<FleetManager>& fleet,
                                                    const LeaderScoped<LogLeader>& log_leader,
+                                                   BuildSettingsReader read_build_settings,
                                                    ObjectStore& store, const Security& security) {
-  return std::make_unique<SchemaService>(fleet, log_leader, store, security);
+  return std::make_unique<SchemaService>(fleet, log_leader, std::move(read_build_settings), store,
+                                         security);
 }
 
 }  // namespace flashvec

@@ -1,0 +1,90 @@
+"""A write command takes all of its rows from the columns of one model and one key."""
+
+import json
+import signal
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import flashvec
+from test_write_input import IDS, OPTIONS, VECTORS, read_rows, write_table
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=1, workers=1, settings={"controller.auto_compaction": False})
+
+
+@pytest.mark.parametrize("command", ["upsert", "build"])
+@pytest.mark.parametrize("column", ["sku", "tower"])
+@pytest.mark.parametrize("first_file_row_count", [1, len(IDS)])
+def test_input_whose_first_row_lacks_a_column_of_the_index_is_refused(
+    cluster, tmp_path, command, column, first_file_row_count
+):
+    index = f"{command}-{column}-{first_file_row_count}"
+    path = write_table(tmp_path / "items.parquet", sku=IDS, tower=list(VECTORS))
+    cluster.build(index, path, id_column="sku", embedding_column="tower", **OPTIONS)
+    rows = [{"sku": row, "tower": vector} for row, vector in enumerate(VECTORS.tolist())]
+    for row in rows:
+        row |= {"id": row["sku"] + 1000} if column == "sku" else {"embedding": row["tower"][::-1]}
+    del rows[0][column]
+    (tmp_path / "input").mkdir()
+    for name, part in [("a", rows[:first_file_row_count]), ("b", rows[first_file_row_count:])]:
+        (tmp_path / f"input/{name}.jsonl").write_text("\n".join(map(json.dumps, part)))
+    assert f"'{column}'" in cluster.run_failing(command, index, input=tmp_path / "input")
+    assert cluster.connect().get_revision(index) == 0
+
+
+def test_writes_for_a_running_build_use_its_id_column(cluster, tmp_path):
+    options = {"attribute_columns": "price", **OPTIONS}
+    path = write_table(tmp_path / "v1.parquet", id=IDS, embedding=list(VECTORS), price=IDS)
+    cluster.build("pending", path, model_tag="v1", **options)
+    columns = {"id": IDS[::-1], "sku": IDS, "embedding": list(-VECTORS), "price": IDS}
+    path = write_table(tmp_path / "v2.parquet", **columns)
+    cluster.pause("worker0")
+    try:
+        cluster.build("pending", path, model_tag="v2", id_column="sku", detach=True, **options)
+        cluster.run("upsert", "pending", input=path, model_tag="v2")
+        path = write_table(tmp_path / "ids.parquet", id=IDS[-1:], sku=IDS[:1])
+        cluster.run("delete", "pending", ids=path, model_tag="v2")
+    finally:
+        cluster.resume("worker0")
+    rows = read_rows(cluster, "pending")
+    assert rows.found.tolist() == (IDS > 0).tolist()
+    assert rows.attributes["price"][1:].tolist() == IDS[1:].tolist()
+
+
+def test_upsert_stops_when_the_default_tag_changes(cluster, tmp_path):
+    for tag in ("v1", "v2"):
+        path = write_table(tmp_path / "items.parquet", id=IDS, v1=list(VECTORS), v2=list(-VECTORS))
+        cluster.build("models", path, model_tag=tag, embedding_column=tag, **OPTIONS)
+    ids = np.arange(100_000) + len(IDS)
+    vectors = pa.FixedSizeListArray.from_arrays(np.ones(4 * len(ids), np.float32), 4)
+    path = write_table(tmp_path / "changes.parquet", id=ids, v1=vectors)
+    upsert = cluster.spawn("upsert", "models", input=path, timeout_ms=120_000)
+    assert upsert.stderr.readline().startswith("Wrote")
+    upsert.send_signal(signal.SIGSTOP)
+    cluster.run("set-default", "models", model_tag="v2")
+    upsert.send_signal(signal.SIGCONT)
+    errors = upsert.communicate()[1]
+    assert not read_rows(cluster, "models", ids[::1000]).found.any()
+    # On a loaded machine, the command may have ended before the signal.
+    assert upsert.returncode == 0 or "another model tag" in errors
+
+
+def test_masked_component_is_refused(cluster, tmp_path):
+    path = write_table(tmp_path / "items.parquet", id=IDS, embedding=list(VECTORS))
+    cluster.build("masked", path, **OPTIONS)
+    client = cluster.connect()
+    rows = [VECTORS[0], np.ma.array(VECTORS[1], mask=[False, False, True, False])]
+    for vectors in (rows, np.ma.stack(rows), np.fromiter(rows, object)):
+        with pytest.raises(flashvec.InvalidArgumentError, match=r"row 1.*component 2"):
+            client.upsert("masked", [0, 1], vectors)
+    with pytest.raises(flashvec.InvalidArgumentError, match=r"query\[2\]"):
+        client.search("masked", rows[1], 1)
+
+
+def test_empty_expected_row_count_is_refused(cluster):
+    errors = cluster.run_failing("upsert", "items", "--expected-rows", "", input="items.parquet")
+    assert "--expected-rows" in errors
