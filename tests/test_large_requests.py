@@ -4,15 +4,18 @@ import asyncio
 import collections
 import json
 import socket
+import struct
 import threading
 import urllib.error
 import urllib.request
 from pathlib import Path
 
+import grpc
 import numpy as np
 import pytest
 
 import flashvec
+from flashvec.v1.row_service_pb2 import GetRequest
 from harness.exports import build_export
 
 ROW_COUNT = 8000
@@ -159,6 +162,29 @@ def test_concurrent_gets_of_written_rows_are_answered_or_refused(start_cluster):
 
     outcomes = collections.Counter(asyncio.run(send_gets()))
     assert outcomes.keys() - {"RESOURCE_EXHAUSTED"} == {"OK"}, outcomes
+
+
+def test_client_that_reads_late_gets_refusals_and_keeps_its_connection(cluster):
+    """Each response has 2 MiB, and a connection may have 64 MiB of unread output."""
+    call_count, frame_header = 64, struct.Struct("<IBBHQI")
+    hello_type, request_type, get_method = 1, 2, 36
+    request = GetRequest(index="sharded", ids=range(1000)).SerializeToString()
+    frames = [(hello_type, 0, 0, b"flashvec/1 ")]
+    frames += [(request_type, get_method, 1 + index, request) for index in range(call_count)]
+    host, port = get_address(cluster).rsplit(":", 1)
+    with socket.create_connection((host, int(port)), timeout=60) as connection:
+        for frame_type, method, call_id, payload in frames:
+            header = frame_header.pack(len(payload), frame_type, 0, method, call_id, 0)
+            connection.sendall(header + payload)
+        # It has the latest deadline and the most rows, so it finishes after the others.
+        cluster.connect("node0").get("sharded", range(2000), timeout=120)
+        with connection.makefile("rb") as stream:
+            codes = []
+            for _ in frames:
+                payload_size, _, code, *_ = frame_header.unpack(stream.read(frame_header.size))
+                stream.read(payload_size)
+                codes.append(code)
+    assert set(codes) <= {grpc.StatusCode.OK.value[0], grpc.StatusCode.RESOURCE_EXHAUSTED.value[0]}
 
 
 def test_get_of_the_largest_lists_fits_the_responses_of_a_shard(cluster):

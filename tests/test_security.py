@@ -205,6 +205,38 @@ def test_metrics_are_served_beside_idle_and_incomplete_requests(secured, process
         assert get_http_status(address, "/metrics", secured.tls_context, TOKENS["query"]) == 200
 
 
+def receive_frame_type(stream):
+    payload_size, frame_type, *_ = FRAME_HEADER.unpack(stream.read(FRAME_HEADER.size))
+    stream.read(payload_size)
+    return frame_type
+
+
+def test_incomplete_requests_of_all_tokens_share_one_limit(secured):
+    request_size = 15 << 20
+    with contextlib.ExitStack() as stack:
+
+        def start_request(role):
+            connection = connect_socket(secured.node["native_address"], secured.tls_context)
+            stream = stack.enter_context(stack.enter_context(connection).makefile("rwb"))
+            stream.write(encode_hello(TOKENS[role]))
+            stream.flush()
+            assert receive_frame_type(stream) == PONG
+            stream.write(encode_frame(REQUEST, bytes(request_size), 1, request_size + 1))
+            stream.flush()
+            return stream
+
+        def finish_request(stream):
+            with contextlib.suppress(OSError):
+                stream.write(b"\0")
+                stream.flush()
+            return receive_frame_type(stream)
+
+        streams = [start_request(role) for role in ("query", "admin") * 8]
+        # Each role keeps the space for one request.
+        assert finish_request(start_request("cluster")) == REPLY
+        assert REJECT in [finish_request(stream) for stream in streams]
+
+
 def test_etcd_requires_a_client_certificate(secured):
     config = secured.cluster.read_config()
     with_certificate = ssl.create_default_context(cafile=secured.certificate_path)

@@ -136,7 +136,7 @@ bool AdmissionTicket::MayStartBehind(Duration work) const {
 
 Task<absl::Status> AdmissionTicket::AdmitQuery() {
   is_unplanned_query_ = true;
-  return AdmitScan(0);
+  return AdmitScan(0, /*is_limited=*/!queue_time_);
 }
 
 Task<absl::Status> AdmissionTicket::AdmitQueuedQuery(Duration queue_time) {
@@ -144,7 +144,7 @@ Task<absl::Status> AdmissionTicket::AdmitQueuedQuery(Duration queue_time) {
   return AdmitQuery();
 }
 
-Task<absl::Status> AdmissionTicket::AdmitScan(size_t byte_count) {
+Task<absl::Status> AdmissionTicket::AdmitScan(size_t byte_count, bool is_limited) {
   const Duration timeout = GetRemainingTime();
   if (timeout <= Duration::zero()) {
     co_return absl::DeadlineExceededError("the deadline passed before admission");
@@ -156,9 +156,12 @@ Task<absl::Status> AdmissionTicket::AdmitScan(size_t byte_count) {
   if (request_count >= AdmissionQueue::kMaxWaitingCount * (is_unplanned_query_ ? 1 : 4)) {
     co_return CreateRefusal(absl::StrFormat("%d waiting requests", request_count), wait, timeout);
   }
-  if (is_unplanned_query_ && IsInteractive() && !queue_time_ &&
-      !queue_.credit_.AdmitWait(wait, timeout, queue_.EstimateMeanQueryTime())) {
-    co_return CreateRefusal("a query", wait, timeout);
+  if (is_limited && IsInteractive() &&
+      !queue_.credit_.AdmitWait(wait, timeout,
+                                is_unplanned_query_ ? queue_.EstimateMeanQueryTime()
+                                                    : queue_.EstimateServiceTime(byte_count))) {
+    co_return CreateRefusal(is_unplanned_query_ ? "a query" : "a scan of the busiest index", wait,
+                            timeout);
   }
   CO_RETURN_IF_ERROR(CheckDeadline(byte_count));
 

@@ -21,6 +21,9 @@ namespace flashvec {
 // Highest first.
 enum class Priority : uint8_t { kInteractive, kBatch };
 
+// For a request without a priority.
+inline constexpr Duration kMaxInteractiveTimeout = std::chrono::milliseconds(250);
+
 // The part of `timeout` within which a request must be expected to finish.
 Duration GetUsableTime(Priority priority, Duration timeout);
 
@@ -96,7 +99,7 @@ class AdmissionQueue {
   size_t interactive_bytes_ = 0;
   size_t total_bytes_ = 0;
   TimePoint shared_until_;
-  // For AdmitQuery only.
+  // For AdmitQuery and limited scans.
   WaitCredit credit_;
 
   // What a query reads on this thread, on average.
@@ -116,9 +119,9 @@ class AdmissionTicket {
 
   // Both wait until the request may start, or return RESOURCE_EXHAUSTED or DEADLINE_EXCEEDED. A
   // query counts as an average one until StartReading. A scan is part of a query that another node
-  // has admitted, so overload refuses new queries first.
+  // has admitted, so overload refuses new queries first, unless the scan `is_limited` like them.
   Task<absl::Status> AdmitQuery();
-  Task<absl::Status> AdmitScan(size_t byte_count);
+  Task<absl::Status> AdmitScan(size_t byte_count, bool is_limited = false);
   // AdmitQuery for a query that the NodeQueue has admitted, and that waited there for `queue_time`.
   // It is refused only if it cannot finish.
   Task<absl::Status> AdmitQueuedQuery(Duration queue_time);

@@ -68,7 +68,8 @@ NodeQueue::Decision NodeQueue::AddQuery(const std::shared_ptr<QueuedQuery>& quer
   if (earlier_count * level.start_interval > timeout / 2) {
     level.overload_end_time = now + kOverloadDuration;
   }
-  const bool is_protected = now < level.overload_end_time && usage_.IsLight(query->index_key, now);
+  const bool is_protected = now < level.overload_end_time.load(std::memory_order_relaxed) &&
+                            usage_.IsLight(query->index_key, now);
   query->order_time = is_protected ? TimePoint::min() : query->deadline;
   if (is_protected) {
     protection_end_time_.store(now + kProtectionDuration, std::memory_order_relaxed);
@@ -152,6 +153,24 @@ std::shared_ptr<QueuedQuery> NodeQueue::TakeQuery(size_t thread_index,
     return query;
   }
   return nullptr;
+}
+
+bool NodeQueue::IsScanLimited(uint64_t index_key, TimePoint now) {
+  if (now >= GetLevel(Priority::kInteractive).overload_end_time.load(std::memory_order_relaxed)) {
+    return false;
+  }
+  const std::lock_guard lock(mutex_);
+  if (!usage_.IsLight(index_key, now)) {
+    return now < protection_end_time_.load(std::memory_order_relaxed);
+  }
+  protection_end_time_.store(now + kProtectionDuration, std::memory_order_relaxed);
+  return false;
+}
+
+void NodeQueue::RecordScan(uint64_t index_key, uint64_t byte_count, bool is_refused,
+                           TimePoint now) {
+  if (!is_refused) return usage_.AddQuery(index_key, byte_count);
+  GetLevel(Priority::kInteractive).overload_end_time = now + kOverloadDuration;
 }
 
 bool NodeQueue::MarkThreadIdle(size_t thread_index) {

@@ -72,6 +72,12 @@ class NodeQueue {
     usage_.AddQuery(query.index_key, byte_count);
   }
 
+  // For the interactive scans of other nodes' queries, which do not wait here. The first returns
+  // whether the index causes an overload that a lighter one must be protected from. The second
+  // follows the decision of the scan's AdmissionQueue.
+  bool IsScanLimited(uint64_t index_key, TimePoint now);
+  void RecordScan(uint64_t index_key, uint64_t byte_count, bool is_refused, TimePoint now);
+
   // Lets AddQuery choose the thread once. Returns false, without that effect, if a query waits.
   // All threads are initially idle.
   bool MarkThreadIdle(size_t thread_index);
@@ -91,8 +97,8 @@ class NodeQueue {
     // The work ahead of the last started query on its thread. It is zero if the CPUs are the
     // bottleneck, and most of the wait if the drives are.
     Duration last_work_ahead{0};
-    // Set by a refusal or a long wait.
-    TimePoint overload_end_time;
+    // Set by a refusal or a long wait. Also accessed without `mutex_`.
+    std::atomic<TimePoint> overload_end_time;
   };
 
   Level& GetLevel(Priority priority) { return levels_[static_cast<size_t>(priority)]; }

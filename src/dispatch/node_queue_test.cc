@@ -1,5 +1,7 @@
 #include "dispatch/node_queue.h"
 
+#include <list>
+
 #include <gmock/gmock.h>
 
 #include "dispatch/testing/simulated_network.h"
@@ -194,6 +196,40 @@ TEST_F(NodeQueueTest, AnOverloadOfOneIndexRefusesNoQueryOfAnother) {
     simulator_.RunFor(kStep);
   }
   EXPECT_THAT(refusal_counts, ::testing::ElementsAre(::testing::Gt(6000), 0, 0));
+}
+
+// The thread scans 1 MB in each ms for other nodes. Index 0 offers twice that.
+TEST_F(NodeQueueTest, AnOverloadOfOneIndexRefusesNoScanOfAnother) {
+  constexpr size_t kScanBytes = 1'000'000;
+  std::list<AdmissionTicket> tickets;
+  std::list<Task<>> admissions;
+  std::vector<int> refusal_counts(2);
+  const auto admit_scan = [&](uint64_t index_key) -> Task<> {
+    const TimePoint now = simulator_.GetTime();
+    const auto ticket =
+        tickets.emplace(tickets.end(), admission_, Priority::kInteractive, now + milliseconds(17));
+    const bool is_refused =
+        !(co_await ticket->AdmitScan(kScanBytes, queue_.IsScanLimited(index_key, now))).ok();
+    queue_.RecordScan(index_key, kScanBytes, is_refused, now);
+    refusal_counts[index_key] += is_refused;
+    if (is_refused) tickets.erase(ticket);
+  };
+  const auto run_steps = [&](int step_count, int heavy_scan_count) {
+    refusal_counts = {0, 0};
+    for (int step = 0; step < step_count; ++step) {
+      for (int i = 0; i < heavy_scan_count; ++i) admissions.push_back(admit_scan(0));
+      if (step % 10 == 0) admissions.push_back(admit_scan(1));
+      simulator_.RunFor(milliseconds(1));
+      if (!tickets.empty()) tickets.pop_front();
+    }
+  };
+  run_steps(/*step_count=*/100, /*heavy_scan_count=*/2);
+  run_steps(/*step_count=*/3000, /*heavy_scan_count=*/2);
+  EXPECT_THAT(refusal_counts, ::testing::ElementsAre(::testing::Gt(3000), 0));
+  EXPECT_LT(refusal_counts[0], 3400);
+
+  run_steps(/*step_count=*/300, /*heavy_scan_count=*/0);
+  EXPECT_FALSE(queue_.IsScanLimited(0, simulator_.GetTime()));
 }
 
 }  // namespace

@@ -36,7 +36,6 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kStoreThreadCount = 64;
-constexpr size_t kHttpThreadCount = 4;
 constexpr size_t kMaxDescriptorCount = 65536;
 // The longest timeout of a query, and the time to send its answer.
 constexpr Duration kDrainTimeout = std::chrono::seconds(65);
@@ -80,7 +79,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     if (grpc_server_ != nullptr) grpc_server_->Shutdown(Duration::zero());
     if (write_service_ != nullptr) write_service_->Stop();
     for (const auto& thread : threads_) thread->Stop();
-    http_pool_.WaitUntilIdle();
+    http_pools_.WaitUntilIdle();
     // The state outlives the threads, whose views hold its extents, and must not post to them.
     const std::lock_guard lock(view_mutex_);
     published_state_ = nullptr;
@@ -205,7 +204,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
                            {"/flashvec.v1.RowService/Get", pb::NODE_METHOD_GET}},
         .relay_channels = grpc_server_->CreateRelayChannels()};
     write_service_->AddMethods(contexts, service, grpc_options);
-    grpc_options.http_api = CreateHttpApi(CreateHttpRoutes(), http_pool_);
+    grpc_options.http_api = CreateHttpApi(CreateHttpRoutes(), http_pools_);
     service.create_http1_session = CreateHttp1SessionFactory(grpc_options.http_api);
     service.create_http2_session = CreateGrpcSessionFactory(std::move(grpc_options));
     ASSIGN_OR_RETURN(rpc_server_, RpcServer::Start(CreateServerOptions(options_.native_address),
@@ -262,7 +261,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   ThreadPool batch_store_pool_{kStoreThreadCount};
   std::vector<std::unique_ptr<ServingThread>> threads_;
 
-  ThreadPool http_pool_{kHttpThreadCount};
+  HttpThreadPools http_pools_;
   std::unique_ptr<RpcServer> rpc_server_;
   // These receive no calls; they make reflection list the services.
   v1::SearchService::CallbackService search_service_;

@@ -176,6 +176,8 @@ class GrpcSession final : public HttpSession {
     FlushOutput();
   }
 
+  size_t GetUnsentBytes() const override { return unsent_bytes_; }
+
   void SendPing() override {
     nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
     FlushOutput();
@@ -422,7 +424,11 @@ class GrpcSession final : public HttpSession {
       RETURN_IF_ERROR(connection_.ChargeInput(stream.roles, stream.received_bytes,
                                               stream.charged_bytes, stream.is_write));
     }
-    stream.input.append(bytes);
+    if (stream.native_method) {
+      AppendInput(bytes, kGrpcPrefixBytes + max_bytes, stream.input);
+    } else {
+      stream.input.append(bytes);
+    }
     while (true) {
       ASSIGN_OR_RETURN(const auto message, ParseGrpcMessage(stream.input, max_bytes));
       if (!message) break;
@@ -436,7 +442,14 @@ class GrpcSession final : public HttpSession {
       if (stream.relayed_call) {
         stream.relayed_call->WriteMessage(*message);
       } else if (const auto method = std::exchange(stream.native_method, std::nullopt)) {
-        connection_.StartCall(stream.id, *method, stream.roles, *message, stream.deadline);
+        const size_t message_bytes = message->size();
+        const auto input = std::make_shared<const std::string>(std::exchange(stream.input, {}));
+        connection_.StartCall(
+            stream.id, *method, stream.roles,
+            {input, std::string_view(*input).substr(kGrpcPrefixBytes, message_bytes)},
+            stream.deadline);
+        stream.input = input->substr(kGrpcPrefixBytes + message_bytes);
+        continue;
       }
       stream.input.erase(0, kGrpcPrefixBytes + message->size());
       stream.input.shrink_to_fit();

@@ -83,6 +83,17 @@ HttpResponse CreateErrorResponse(const absl::Status& error, bool is_write) {
   return response;
 }
 
+void HttpCall::RunTask(ThreadPool* pool, auto compute, auto on_result) {
+  if (pool == nullptr) return on_result(compute());
+  pool->PostTask([call = weak_from_this(), &context = connection_.context(),
+                  compute = std::move(compute), on_result = std::move(on_result)] {
+    if (call.expired()) return;
+    asio::post(context, [call, on_result, result = compute()]() mutable {
+      if (const auto self = call.lock()) on_result(std::move(result));
+    });
+  });
+}
+
 void HttpCall::Start(const HttpRequestHeaders& headers) {
   const auto self = shared_from_this();
   SelectHandler(headers);
@@ -143,7 +154,7 @@ bool HttpCall::AdmitRequestSize(size_t byte_count) {
 
 void HttpCall::AppendBody(std::string_view bytes) {
   if (!send_response_ || !AdmitRequestSize(body_->size() + bytes.size())) return;
-  body_->append(bytes);
+  AppendInput(bytes, connection_.GetMaxRequestBytes(roles_, IsWrite()), *body_);
   const absl::Status status = connection_.ChargeInput(roles_, body_->size(), charged_bytes_);
   if (!status.ok()) SendError(status);
 }
@@ -152,23 +163,28 @@ void HttpCall::FinishBody() {
   if (!send_response_) return;
   const auto self = shared_from_this();
   if (route_ != nullptr) {
-    return RunTask(/*is_long=*/true, route_->get_body,
+    return RunTask(&api_.pools->other_requests, route_->get_body,
                    std::bind_front(&HttpCall::SendBody, this, route_->content_type));
   }
   const auto convert_body = [convert = method_->convert_request, index = index_,
-                             weak_body = std::weak_ptr(body_)]() -> absl::StatusOr<std::string> {
+                             weak_body =
+                                 std::weak_ptr(body_)]() -> absl::StatusOr<ConvertedRequest> {
     const auto body = weak_body.lock();
     return body != nullptr ? convert(index, *body) : absl::CancelledError();
   };
-  RunTask(body_->size() > kMaxInlineJsonBytes, convert_body,
-          std::bind_front(&HttpCall::StartMethod, this));
+  ThreadPool& pool = IsWrite() ? api_.pools->write_requests : api_.pools->other_requests;
+  RunTask(body_->size() > kMaxInlineJsonBytes ? &pool : nullptr, convert_body,
+          std::bind_front(&HttpCall::StartMethod, this, Clock::now()));
 }
 
-void HttpCall::StartMethod(const absl::StatusOr<std::string>& request) {
+void HttpCall::StartMethod(TimePoint arrival_time, absl::StatusOr<ConvertedRequest> request) {
   ReleaseBody();
   if (!request.ok()) return SendError(request.status());
-  if (!send_response_ || !AdmitRequestSize(request->size())) return;
-  connection_.StartCall(id_, method_->number, roles_, *request, TimePoint::max());
+  if (!send_response_ || !AdmitRequestSize(request->bytes.size())) return;
+  if (request->timeout) deadline_ = arrival_time + *request->timeout;
+  is_interactive_ = request->is_interactive;
+  const auto bytes = std::make_shared<const std::string>(std::move(request->bytes));
+  connection_.StartCall(id_, method_->number, roles_, {bytes, *bytes}, deadline_);
 }
 
 void HttpCall::SendReply(const google::protobuf::MessageLite& response) {
@@ -177,28 +193,27 @@ void HttpCall::SendReply(const google::protobuf::MessageLite& response) {
   }
   const std::shared_ptr<google::protobuf::MessageLite> copy(response.New());
   copy->CheckTypeAndMergeFrom(response);
+  deadline_timer_.emplace(connection_.context(), deadline_)
+      .async_wait([call = weak_from_this()](const asio::error_code& error) {
+        const auto self = call.lock();
+        if (error || self == nullptr) return;
+        self->SendError(
+            absl::DeadlineExceededError("the deadline passed while the response was formatted"));
+      });
   RunTask(
-      /*is_long=*/true, [format = api_.format_response, copy] { return format(*copy); },
+      is_interactive_ ? &api_.pools->interactive_responses : &api_.pools->batch_responses,
+      [format = api_.format_response, copy] { return format(*copy); },
       std::bind_front(&HttpCall::SendBody, this, kJsonContentType));
 }
 
-void HttpCall::RunTask(bool is_long, std::function<absl::StatusOr<std::string>()> compute,
-                       std::function<void(absl::StatusOr<std::string>)> on_result) {
-  if (!is_long) return on_result(compute());
-  api_.pool->PostTask([call = weak_from_this(), &context = connection_.context(),
-                       compute = std::move(compute), on_result = std::move(on_result)] {
-    if (call.expired()) return;
-    asio::post(context, [call, on_result, result = compute()]() mutable {
-      if (const auto self = call.lock()) on_result(std::move(result));
-    });
-  });
-}
-
 void HttpCall::SendBody(const std::string& content_type, absl::StatusOr<std::string> body) {
-  body.ok() ? Respond(CreateResponse(content_type, *std::move(body))) : SendError(body.status());
+  const absl::Status status =
+      body.ok() ? connection_.CheckOutputSpace(body->size()) : body.status();
+  status.ok() ? Respond(CreateResponse(content_type, *std::move(body))) : SendError(status);
 }
 
 void HttpCall::Respond(HttpResponse response) {
+  deadline_timer_.reset();
   ReleaseBody();
   if (const auto send = std::exchange(send_response_, nullptr)) send(std::move(response));
 }

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -13,6 +14,7 @@
 
 #include <absl/status/statusor.h>
 #include <google/protobuf/message_lite.h>
+#include <asio/steady_timer.hpp>
 
 #include "rpc/http/http_route.h"
 #include "rpc/native/rpc_server.h"
@@ -20,13 +22,39 @@
 
 namespace flashvec {
 
+struct ConvertedRequest {
+  // The serialized request message.
+  std::string bytes;
+  // From the arrival of the whole body. Unset if the method chooses it.
+  std::optional<Duration> timeout;
+  bool is_interactive = false;
+};
+
+// They run the work that would delay an event loop. Each kind has its own threads, so that it waits
+// for no other. They must be idle before the loops are destroyed.
+struct HttpThreadPools {
+  static constexpr size_t kThreadCount = 4;
+
+  void WaitUntilIdle() {
+    for (ThreadPool* pool :
+         {&write_requests, &other_requests, &interactive_responses, &batch_responses}) {
+      pool->WaitUntilIdle();
+    }
+  }
+
+  ThreadPool write_requests{kThreadCount};
+  ThreadPool other_requests{kThreadCount};
+  ThreadPool interactive_responses{kThreadCount};
+  ThreadPool batch_responses{kThreadCount};
+};
+
 // Answers POST /v1/indexes/INDEX/`name`.
 struct HttpMethod {
   std::string name;
   MethodNumber number = 0;
   Role required_role = Role::kQuery;
-  // Returns the serialized request message. Runs on any thread.
-  std::function<absl::StatusOr<std::string>(std::string_view index, std::string_view json)>
+  // Runs on any thread.
+  std::function<absl::StatusOr<ConvertedRequest>(std::string_view index, std::string_view json)>
       convert_request;
 };
 
@@ -35,8 +63,7 @@ struct HttpApi {
   // Returns the JSON of a response of any of `methods`. Runs on any thread.
   std::function<std::string(const google::protobuf::MessageLite&)> format_response;
   std::vector<HttpRoute> routes;
-  // Runs the work that would delay an event loop. It must be idle before the loops are destroyed.
-  ThreadPool* pool = nullptr;
+  HttpThreadPools* pools = nullptr;
 };
 
 struct HttpRequestHeaders {
@@ -83,10 +110,10 @@ class HttpCall : public std::enable_shared_from_this<HttpCall> {
   void SelectHandler(const HttpRequestHeaders& headers);
   // Responds if a request of `byte_count` bytes is too large, and returns whether it is not.
   bool AdmitRequestSize(size_t byte_count);
-  void StartMethod(const absl::StatusOr<std::string>& request);
-  // Passes the result of `compute` to `on_result`, unless this object is released first.
-  void RunTask(bool is_long, std::function<absl::StatusOr<std::string>()> compute,
-               std::function<void(absl::StatusOr<std::string>)> on_result);
+  void StartMethod(TimePoint arrival_time, absl::StatusOr<ConvertedRequest> request);
+  // Passes the result of `compute` to `on_result`, unless this object is released first. Without a
+  // `pool`, it does so at once.
+  void RunTask(ThreadPool* pool, auto compute, auto on_result);
   void SendBody(const std::string& content_type, absl::StatusOr<std::string> body);
   void Respond(HttpResponse response);
   void ReleaseBody();
@@ -104,6 +131,10 @@ class HttpCall : public std::enable_shared_from_this<HttpCall> {
   // A task of the pool shares it only while it runs.
   std::shared_ptr<std::string> body_ = std::make_shared<std::string>();
   size_t charged_bytes_ = 0;
+  TimePoint deadline_ = TimePoint::max();
+  bool is_interactive_ = false;
+  // Runs while a pool formats the response. Before that, the method enforces the deadline.
+  std::optional<asio::steady_timer> deadline_timer_;
 };
 
 }  // namespace flashvec

@@ -19,6 +19,8 @@ constexpr size_t kMaxRetainedOutputBytes = size_t{1} << 20;
 // otherwise keep the capacity of its largest burst for as long as it is open.
 constexpr size_t kMaxCapacityRatio = 4;
 constexpr size_t kWritesPerPeriod = 64;
+// Takes about 0.3 ms.
+constexpr size_t kMaxEncryptedBytes = size_t{512} << 10;
 
 void ClearOutputBuffer(std::string& buffer) {
   buffer.clear();
@@ -150,7 +152,7 @@ char* Connection::AppendFrame(const FrameHeader& header, size_t payload_bytes) {
 char* Connection::ExtendOutput(size_t byte_count) {
   const size_t offset = queued_output_.size();
   const size_t end = offset + byte_count;
-  if (active_output_.size() + end > limits_.max_pending_output_bytes) {
+  if (GetPendingOutputBytes() + byte_count > limits_.max_pending_output_bytes) {
     Close(absl::UnavailableError(absl::StrCat("the peer has left more than ",
                                               limits_.max_pending_output_bytes, " bytes unread")));
   }
@@ -192,11 +194,23 @@ void Connection::FinishWrite() {
 
 void Connection::EncryptOutput() {
   tls_->FlushOutput(active_output_);
-  if (queued_output_.empty() || !tls_->IsHandshakeComplete()) return;
-  if (absl::Status status = tls_->Encrypt(queued_output_, active_output_); !status.ok()) {
+  if (!tls_->IsHandshakeComplete()) return;
+  if (plaintext_.empty() && queued_output_.size() > kMaxEncryptedBytes) {
+    plaintext_.swap(queued_output_);
+  }
+  const std::string_view part =
+      plaintext_.empty()
+          ? queued_output_
+          : std::string_view(plaintext_).substr(plaintext_offset_, kMaxEncryptedBytes);
+  if (part.empty()) return;
+  if (absl::Status status = tls_->Encrypt(part, active_output_); !status.ok()) {
     Close(std::move(status));
   }
-  ClearOutputBuffer(queued_output_);
+  if (plaintext_.empty()) return ClearOutputBuffer(queued_output_);
+  plaintext_offset_ += part.size();
+  if (plaintext_offset_ < plaintext_.size()) return;
+  std::string().swap(plaintext_);
+  plaintext_offset_ = 0;
 }
 
 void Connection::HandleSocketError(const asio::error_code& error) {

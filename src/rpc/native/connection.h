@@ -42,8 +42,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void AppendOutput(std::string_view bytes);
   void WriteOutput();
 
-  size_t GetPendingOutputBytes() const { return active_output_.size() + queued_output_.size(); }
-  size_t GetOutputCapacity() const { return active_output_.capacity() + queued_output_.capacity(); }
+  size_t GetPendingOutputBytes() const {
+    return active_output_.size() + queued_output_.size() + plaintext_.size() - plaintext_offset_;
+  }
+  size_t GetOutputCapacity() const {
+    return active_output_.capacity() + queued_output_.capacity() + plaintext_.capacity();
+  }
 
   // Discards unsent output and delivers no more frames. The first reason is the one reported.
   void Close(absl::Status reason);
@@ -68,6 +72,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::string_view PeekInput() const { return parser_.GetUnparsedInput(); }
   std::string_view TakeInput() { return parser_.RemoveInput(PeekInput().size()); }
 
+  // For OnFrame.
+  std::shared_ptr<const void> ShareLargeInput() const { return parser_.ShareLargeBuffer(); }
+
   // Keeps reading without parsing. Closing a socket with unread input would reset the connection,
   // and the peer could lose the frame that explains the error.
   void DiscardInput() { is_discarding_input_ = true; }
@@ -91,6 +98,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Frames accumulate in the first buffer while the second is being written.
   std::string queued_output_;
   std::string active_output_;
+  // With TLS: large output between the two, which is encrypted in parts from that offset.
+  std::string plaintext_;
+  size_t plaintext_offset_ = 0;
   // Since FinishWrite last compared the capacities of the buffers with `max_write_bytes_`.
   size_t write_count_ = 0;
   size_t max_write_bytes_ = 0;

@@ -13,10 +13,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
-#include <vector>
 
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
@@ -78,8 +79,17 @@ struct Frame {
 // Writes kFrameHeaderBytes to `output`.
 void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_bytes, char* output);
 
-// Splits a byte stream into frames in place. Its buffer grows with the bytes received, not with the
-// size that a header announces.
+// Beyond this size, an input buffer gets its largest size at once, because copying it as it grows
+// would block the event loop. Its pages still become resident only with the bytes received.
+inline constexpr size_t kMaxGrowingBufferBytes = size_t{256} << 10;
+
+// Appends to a buffer that never exceeds `max_bytes`.
+inline void AppendInput(std::string_view bytes, size_t max_bytes, std::string& buffer) {
+  if (buffer.size() + bytes.size() > kMaxGrowingBufferBytes) buffer.reserve(max_bytes);
+  buffer.append(bytes);
+}
+
+// Splits a byte stream into frames in place.
 class FrameParser {
  public:
   explicit FrameParser(size_t max_payload_bytes) : max_payload_bytes_(max_payload_bytes) {}
@@ -94,15 +104,23 @@ class FrameParser {
   // them with their plaintext. The result is valid until PrepareInput.
   std::string_view RemoveInput(size_t byte_count);
 
-  std::string_view GetUnparsedInput() const { return {buffer_.data() + begin_, end_ - begin_}; }
+  std::string_view GetUnparsedInput() const { return {buffer_.get() + begin_, end_ - begin_}; }
 
   // Returns the next frame, or std::nullopt if it is incomplete. Returns RESOURCE_EXHAUSTED for a
   // payload over the limit and INVALID_ARGUMENT for an invalid header; both are permanent.
   absl::StatusOr<std::optional<Frame>> ParseFrame();
+  // Keeps the payload of the last frame valid. Null unless that is large.
+  std::shared_ptr<const void> ShareLargeBuffer() const {
+    return capacity_ > kMaxGrowingBufferBytes ? buffer_ : nullptr;
+  }
 
  private:
+  // Moves the unparsed bytes to the start of a new buffer.
+  void ReplaceBuffer(size_t capacity);
+
   size_t max_payload_bytes_;
-  std::vector<char> buffer_;
+  std::shared_ptr<char[]> buffer_;
+  size_t capacity_ = 0;
   // The unparsed bytes are [begin_, end_).
   size_t begin_ = 0;
   size_t end_ = 0;

@@ -19,6 +19,8 @@ class HttpSession {
   // Both answer a call of ServerSession::StartCall.
   virtual void SendReply(CallId id, const google::protobuf::MessageLite& response) = 0;
   virtual void SendStatus(CallId id, const absl::Status& status) = 0;
+  // Of the replies that the client's flow control holds back.
+  virtual size_t GetUnsentBytes() const { return 0; }
   virtual void SendPing() = 0;
   // Tells the client to start no more calls. The running ones continue, and so do those that it
   // sends before it has read this.

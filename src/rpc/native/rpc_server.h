@@ -25,6 +25,11 @@ class HttpSession;
 class ServerSession;
 struct ServerState;
 
+struct SharedBytes {
+  std::shared_ptr<const void> owner;
+  std::string_view bytes;
+};
+
 // The obligation to answer one request. It may be kept after the handler returns, and must be used
 // and destroyed on the handler's thread. Only the first answer is sent. Answers to a cancelled
 // call or on a closed connection are discarded.
@@ -39,6 +44,11 @@ class ServerCall {
 
   // TimePoint::max() unless the transport carries a deadline, as gRPC does.
   TimePoint deadline() const { return deadline_; }
+
+  // For the handler, to keep its `request`. A large one is not copied.
+  SharedBytes RetainRequest(std::string_view request) const;
+  // See ServerSession::CheckOutputSpace.
+  absl::Status CheckOutputSpace(size_t reply_bytes) const;
 
   void Reply(const google::protobuf::MessageLite& response);
   void Fail(const absl::Status& error);
@@ -71,10 +81,11 @@ struct RpcServerOptions {
   size_t reserved_connection_count = 0;
   // Unanswered calls on one connection; further calls fail with RESOURCE_EXHAUSTED.
   size_t max_calls_per_connection = 16384;
-  // For the incomplete requests of each role; further ones fail with RESOURCE_EXHAUSTED.
+  // For the incomplete requests of all callers; further ones fail with RESOURCE_EXHAUSTED. Each
+  // role may still have an eighth of it, so that it does not depend on the others.
   size_t max_buffer_bytes = size_t{128} << 20;
-  // If positive, it replaces `limits.max_message_bytes` for the requests of `write_role`, whose
-  // `max_buffer_bytes` grows in proportion.
+  // If positive, it replaces `limits.max_message_bytes` for the requests of `write_role`. These
+  // have a `max_buffer_bytes` of their own, which grows in proportion.
   size_t max_write_request_bytes = 0;
   Role write_role = Role::kWrite;
   // A connection that has not presented a valid token by then is closed.

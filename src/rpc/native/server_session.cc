@@ -15,6 +15,7 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMaxErrorMessageBytes = 4096;
+constexpr size_t kMaxSmallReplyBytes = size_t{64} << 10;
 constexpr size_t kMaxUnauthenticatedOutputBytes = size_t{256} << 10;
 // More than one read of a busy connection returns, and than any valid query has.
 constexpr size_t kMaxUnchargedInputBytes = size_t{256} << 10;
@@ -122,15 +123,22 @@ size_t ServerSession::GetMaxRequestBytes(RoleSet roles, bool may_be_write) const
 absl::Status ServerSession::ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes,
                                         bool may_be_write) {
   if (byte_count == charged_bytes) return absl::OkStatus();
-  Role role = Role::kQuery;
-  for (const Role privileged_role : {Role::kWrite, Role::kAdmin, Role::kCluster}) {
-    if (roles.Require(privileged_role).ok()) role = privileged_role;
+  const size_t change = byte_count - std::exchange(charged_bytes, byte_count);
+  size_t max_bytes = options().max_buffer_bytes;
+  bool has_space = false;
+  if (options().max_write_request_bytes > 0 && roles.Contains(options().write_role)) {
+    max_bytes =
+        max_bytes * GetMaxRequestBytes(roles, may_be_write) / options().limits.max_message_bytes;
+    has_space = (server_->buffered_write_bytes += change) <= max_bytes;
+  } else {
+    Role role = Role::kQuery;
+    for (const Role privileged_role : {Role::kWrite, Role::kAdmin, Role::kCluster}) {
+      if (roles.Contains(privileged_role)) role = privileged_role;
+    }
+    const size_t role_bytes = server_->role_buffered_bytes[static_cast<size_t>(role)] += change;
+    has_space = (server_->buffered_bytes += change) <= max_bytes || role_bytes <= max_bytes / 8;
   }
-  const size_t total_bytes = server_->buffered_bytes[static_cast<size_t>(role)] +=
-      byte_count - std::exchange(charged_bytes, byte_count);
-  const size_t max_bytes = options().max_buffer_bytes * GetMaxRequestBytes(roles, may_be_write) /
-                           options().limits.max_message_bytes;
-  if (byte_count == 0 || total_bytes <= max_bytes) return absl::OkStatus();
+  if (byte_count == 0 || has_space) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       absl::StrCat("incomplete requests exceed the limit of ", max_bytes, " bytes"));
 }
@@ -201,7 +209,8 @@ void ServerSession::OnFrame(const Frame& frame) {
   if (!roles_) {
     HandleHello(frame);
   } else if (frame.header.type == FrameType::kRequest) {
-    StartCall(frame.header.call_id, frame.header.method, *roles_, frame.payload, TimePoint::max());
+    StartCall(frame.header.call_id, frame.header.method, *roles_,
+              {ShareLargeInput(), frame.payload}, TimePoint::max());
   } else if (frame.header.type == FrameType::kCancel) {
     CancelCall(frame.header.call_id);
     SendFrame(CreateHeader(FrameType::kPong));
@@ -246,14 +255,16 @@ absl::StatusOr<const RpcMethod*> ServerSession::AdmitRequest(MethodNumber number
 }
 
 void ServerSession::StartCall(CallId id, MethodNumber number, RoleSet roles,
-                              std::string_view request, TimePoint deadline) {
+                              const SharedBytes& request, TimePoint deadline) {
   const absl::StatusOr<const RpcMethod*> method = AdmitRequest(number, roles);
   if (!method.ok()) {
     SendError(FrameType::kReply, id, method.status());
   } else if (!calls_.try_emplace(id).second) {
     OnProtocolError(absl::InvalidArgumentError(absl::StrCat("call id ", id, " is in use")));
   } else {
-    (*method)->handler(thread_index_, request, ServerCall(GetSharedPointer(), id, deadline));
+    request_owner_ = request.owner;
+    (*method)->handler(thread_index_, request.bytes, ServerCall(GetSharedPointer(), id, deadline));
+    request_owner_ = nullptr;
   }
 }
 
@@ -295,6 +306,19 @@ void ServerSession::Reply(CallId id, const google::protobuf::MessageLite& respon
   if (!status.ok()) SendError(FrameType::kReply, id, status);
 }
 
+absl::Status ServerSession::CheckOutputSpace(size_t reply_bytes) const {
+  if (reply_bytes <= kMaxSmallReplyBytes) return absl::OkStatus();
+  const size_t max_bytes = options().limits.max_pending_output_bytes / 4 * 3;
+  if (reply_bytes > max_bytes) {
+    return MarkNotRetryable(absl::ResourceExhaustedError(
+        absl::StrCat("a response of ", reply_bytes, " bytes exceeds the limit of ", max_bytes)));
+  }
+  const size_t unread_bytes = GetPendingOutputBytes() + (http_ ? http_->GetUnsentBytes() : 0);
+  if (unread_bytes + reply_bytes <= max_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat("overloaded: the client has not yet read ",
+                                                   unread_bytes, " bytes of earlier responses"));
+}
+
 void ServerSession::Fail(CallId id, const absl::Status& error) {
   CHECK(!error.ok());
   if (const auto call = calls_.extract(id)) SendError(FrameType::kReply, id, error);
@@ -334,6 +358,16 @@ ServerCall& ServerCall::operator=(ServerCall&& other) noexcept {
 
 ServerCall::~ServerCall() {
   if (session_) Fail(absl::UnavailableError("the server abandoned the call"));
+}
+
+SharedBytes ServerCall::RetainRequest(std::string_view request) const {
+  if (session_->request_owner() != nullptr) return {session_->request_owner(), request};
+  const auto copy = std::make_shared<const std::string>(request);
+  return {copy, *copy};
+}
+
+absl::Status ServerCall::CheckOutputSpace(size_t reply_bytes) const {
+  return session_ ? session_->CheckOutputSpace(reply_bytes) : absl::OkStatus();
 }
 
 void ServerCall::Reply(const google::protobuf::MessageLite& response) {

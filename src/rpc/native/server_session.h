@@ -38,8 +38,10 @@ struct ServerState {
   std::atomic<bool> is_stopped = false;
   // The authenticated connections without the cluster token.
   std::atomic<size_t> client_count = 0;
-  // The bytes of incomplete requests, by Role.
-  std::array<std::atomic<size_t>, kRoleCount> buffered_bytes{};
+  // The bytes of incomplete requests by Role, and their sum. Both omit those of the write role.
+  std::array<std::atomic<size_t>, kRoleCount> role_buffered_bytes{};
+  std::atomic<size_t> buffered_bytes = 0;
+  std::atomic<size_t> buffered_write_bytes = 0;
 };
 
 class ServerSession : public Connection {
@@ -61,6 +63,11 @@ class ServerSession : public Connection {
   void Reply(CallId id, const google::protobuf::MessageLite& response);
   void Fail(CallId id, const absl::Status& error);
   void SetCancelCallback(CallId id, absl::AnyInvocable<void()> on_cancel);
+  // That of the running StartCall.
+  const std::shared_ptr<const void>& request_owner() const { return request_owner_; }
+  // Returns RESOURCE_EXHAUSTED for a large reply that would bring the unread output near the limit
+  // at which the connection is closed.
+  absl::Status CheckOutputSpace(size_t reply_bytes) const;
 
   // For HttpSession.
   const RpcServerOptions& options() const { return server_->options; }
@@ -69,10 +76,11 @@ class ServerSession : public Connection {
   // Only gRPC names the method before the request, and so can exclude a write.
   size_t GetMaxRequestBytes(RoleSet roles, bool may_be_write = true) const;
   // Changes the size of an incomplete request from `charged_bytes` to `byte_count`. Returns
-  // RESOURCE_EXHAUSTED if that is not 0 and the requests of `roles` exceed `max_buffer_bytes`.
+  // RESOURCE_EXHAUSTED if that is not 0 and the requests exceed `max_buffer_bytes`.
   absl::Status ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes,
                            bool may_be_write = true);
-  void StartCall(CallId id, MethodNumber number, RoleSet roles, std::string_view request,
+  // The owner of `request` may be null.
+  void StartCall(CallId id, MethodNumber number, RoleSet roles, const SharedBytes& request,
                  TimePoint deadline);
   // Does nothing unless call `id` is unanswered.
   void CancelCall(CallId id);
@@ -124,6 +132,7 @@ class ServerSession : public Connection {
   std::optional<RoleSet> roles_;
   // Since the timer was set.
   bool has_received_bytes_ = false;
+  std::shared_ptr<const void> request_owner_;
   // The unanswered calls and their cancel callbacks, which may be empty.
   absl::flat_hash_map<CallId, absl::AnyInvocable<void()>> calls_;
 };

@@ -19,7 +19,6 @@ namespace flashvec {
 namespace {
 
 constexpr Duration kMaxTimeout = std::chrono::minutes(1);
-constexpr Duration kMaxInteractiveTimeout = std::chrono::milliseconds(250);
 // A gRPC client accepts 4 MiB by default.
 constexpr size_t kMaxResponseBytes = size_t{2} << 20;
 

@@ -10,6 +10,7 @@
 #include "serve/json/json_budget.h"
 #include "serve/json/request_json.h"
 #include "serve/json/response_json.h"
+#include "serve/threads/search_scheduler.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -20,21 +21,33 @@ JsonBudget& GetProcessJsonBudget() {
   return *budget;
 }
 
+ConvertedRequest ConvertRequest(const v1::SearchRequest& request) {
+  const Duration timeout = ComputeDeadline(request, TimePoint::max(), TimePoint()) - TimePoint();
+  return {request.SerializeAsString(), timeout,
+          GetPriority(request, timeout) == Priority::kInteractive};
+}
+
+ConvertedRequest ConvertRequest(const auto& request) {
+  if (request.timeout_us() == 0) return {request.SerializeAsString()};
+  const Duration timeout = std::chrono::microseconds(request.timeout_us());
+  return {request.SerializeAsString(), timeout, timeout <= kMaxInteractiveTimeout};
+}
+
 template <typename Request>
 HttpMethod CreateMethod(std::string name, pb::NodeMethod number, Role role) {
   const size_t max_value_count =
       role == Role::kWrite ? kMaxWriteJsonValueCount : kMaxQueryJsonValueCount;
   const auto convert_request = [max_value_count](
                                    std::string_view index,
-                                   std::string_view json) -> absl::StatusOr<std::string> {
-    std::string bytes;
+                                   std::string_view json) -> absl::StatusOr<ConvertedRequest> {
+    ConvertedRequest converted;
     RETURN_IF_ERROR(GetProcessJsonBudget().RunParser(json, max_value_count, [&] {
       Request request;
       absl::Status status = ParseRequestJson(index, json, request);
-      if (status.ok()) bytes = request.SerializeAsString();
+      if (status.ok()) converted = ConvertRequest(request);
       return status;
     }));
-    return bytes;
+    return converted;
   };
   return {std::move(name), static_cast<MethodNumber>(number), role, convert_request};
 }
@@ -45,7 +58,8 @@ std::string FormatResponse(const google::protobuf::MessageLite& response) {
 
 }  // namespace
 
-std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, ThreadPool& pool) {
+std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes,
+                                             HttpThreadPools& pools) {
   std::vector<HttpMethod> methods = {
       CreateMethod<v1::SearchRequest>("search", pb::NODE_METHOD_SEARCH, Role::kQuery),
       CreateMethod<v1::GetRequest>("get", pb::NODE_METHOD_GET, Role::kQuery),
@@ -54,7 +68,7 @@ std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, Thre
       CreateMethod<v1::WriteRequest>("delete", pb::NODE_METHOD_DELETE, Role::kWrite),
       CreateMethod<v1::GetRevisionRequest>("get_revision", pb::NODE_METHOD_GET_REVISION,
                                            Role::kQuery)};
-  return std::make_shared<HttpApi>(std::move(methods), FormatResponse, std::move(routes), &pool);
+  return std::make_shared<HttpApi>(std::move(methods), FormatResponse, std::move(routes), &pools);
 }
 
 }  // namespace flashvec

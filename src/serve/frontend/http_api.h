@@ -7,7 +7,7 @@
 
 namespace flashvec {
 
-// Returns the methods of docs/reference/http.md, and `routes`. See HttpApi for `pool`.
-std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, ThreadPool& pool);
+// Returns the methods of docs/reference/http.md, and `routes`. `pools` must outlive them.
+std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, HttpThreadPools& pools);
 
 }  // namespace flashvec

@@ -18,9 +18,9 @@ namespace {
 
 // The server echoes searches, and never answers the other methods.
 std::shared_ptr<const HttpApi> CreateLoopbackApi() {
-  static ThreadPool pool(1);
+  static HttpThreadPools pools;
   const auto get_body = [] { return "ok"; };
-  HttpApi api = *CreateHttpApi({{"/", "text/plain", get_body, /*requires_token=*/false}}, pool);
+  HttpApi api = *CreateHttpApi({{"/", "text/plain", get_body, /*requires_token=*/false}}, pools);
   for (HttpMethod& method : api.methods) method.number = method.name != "search";
   api.format_response = [](const auto& response) { return response.SerializeAsString(); };
   return std::make_shared<HttpApi>(std::move(api));

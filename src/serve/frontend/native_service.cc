@@ -34,7 +34,9 @@ Task<> ReplyWhenFinished(EventLoop& loop, TimePoint deadline, Task<absl::StatusO
                          std::shared_ptr<ServerCall> call) {
   const Task<> timeout = FailAfterDeadline(loop, deadline, *call);
   const absl::StatusOr<Response> response = co_await task;
-  response.ok() ? call->Reply(*response) : call->Fail(response.status());
+  const absl::Status status =
+      response.ok() ? call->CheckOutputSpace(response->ByteSizeLong()) : response.status();
+  status.ok() ? call->Reply(*response) : call->Fail(status);
 }
 
 // The limits that hold for every index. They bound the memory of a query that waits for a version.

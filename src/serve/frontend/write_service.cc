@@ -82,7 +82,7 @@ void WriteService::AcceptCall(const Handler& handler, asio::io_context& context,
   const size_t byte_count = request.size() + kCallOverheadBytes;
   const TimePoint transport_deadline = server_call.deadline();
   const auto timed_call = std::make_shared<TimedCall>(std::move(server_call));
-  Call call = {std::string(request)};
+  Call call = {timed_call->call.RetainRequest(request)};
   call.start_timer = [=, &context, arrival_time = Clock::now()](uint32_t timeout_us) {
     Duration timeout = std::chrono::microseconds(timeout_us);
     if (timeout_us == 0 || timeout > kDefaultTimeout) timeout = kDefaultTimeout;
@@ -162,7 +162,7 @@ absl::StatusOr<std::shared_ptr<const IndexView>> WriteService::GetIndexView(
 
 absl::Status WriteService::StartWrite(pb::WriteKind kind, const Call& call) {
   v1::WriteRequest request;
-  RETURN_IF_ERROR(ParseCheckedRequest(call.request, request));
+  RETURN_IF_ERROR(ParseCheckedRequest(call.request.bytes, request));
   const TimePoint deadline = call.start_timer(request.timeout_us());
   ASSIGN_OR_RETURN(const auto index, GetIndexView(request.index()));
   const bool may_be_repeated = index->has_writes && !request.request_id().empty();
@@ -185,7 +185,7 @@ absl::Status WriteService::StartWrite(pb::WriteKind kind, const Call& call) {
 
 absl::Status WriteService::StartGetRevision(const Call& call) {
   v1::GetRevisionRequest request;
-  RETURN_IF_ERROR(ParseCheckedRequest(call.request, request));
+  RETURN_IF_ERROR(ParseCheckedRequest(call.request.bytes, request));
   ASSIGN_OR_RETURN(const auto index, GetIndexView(request.index()));
   if (!index->has_writes) {
     call.on_done(index->min_revision);

@@ -39,7 +39,7 @@ class WriteService {
   using RevisionCallback = std::function<void(const absl::StatusOr<uint64_t>& revision)>;
 
   struct Call {
-    std::string request;
+    SharedBytes request;
     // Returns the deadline for the request's `timeout_us`, at which the caller gets an error.
     std::function<TimePoint(uint32_t timeout_us)> start_timer;
     RevisionCallback on_done;

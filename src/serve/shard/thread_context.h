@@ -7,6 +7,7 @@
 #include "dispatch/admission_queue.h"
 #include "dispatch/async/asio_event_loop.h"
 #include "dispatch/async/deadline_semaphore.h"
+#include "dispatch/node_queue.h"
 #include "serve/audit/traffic_sampler.h"
 #include "serve/peers/peer_client.h"
 #include "serve/shard/group_cache.h"
@@ -46,6 +47,8 @@ struct ThreadContext {
   // By Priority.
   std::array<DeadlineSemaphore, 2> store_reads = {DeadlineSemaphore(loop, kMaxStoreReadCount),
                                                   DeadlineSemaphore(loop, kMaxStoreReadCount)};
+  // Set by the thread's SearchScheduler.
+  NodeQueue* node_queue = nullptr;
   PeerClient peers{*io, loop, options.security, options.peer_channel, counters};
 };
 

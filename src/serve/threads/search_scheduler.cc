@@ -15,15 +15,6 @@ namespace {
 
 constexpr Duration kDefaultSearchTimeout = std::chrono::seconds(1);
 constexpr Duration kMaxSearchTimeout = std::chrono::minutes(1);
-// For a request without a priority.
-constexpr Duration kMaxInteractiveTimeout = std::chrono::milliseconds(250);
-
-Priority GetPriority(const v1::SearchRequest& request, Duration timeout) {
-  const bool is_batch = request.priority() == v1::PRIORITY_UNSPECIFIED
-                            ? timeout > kMaxInteractiveTimeout
-                            : request.priority() == v1::PRIORITY_BATCH;
-  return is_batch ? Priority::kBatch : Priority::kInteractive;
-}
 
 // A cached list is not read, and has at least one page.
 uint64_t EstimateListBytes(const v1::SearchCost& cost) {
@@ -39,6 +30,13 @@ TimePoint ComputeDeadline(const v1::SearchRequest& request, TimePoint transport_
     timeout = transport_deadline == TimePoint::max() ? kDefaultSearchTimeout : kMaxSearchTimeout;
   }
   return std::min(transport_deadline, now + std::min(timeout, kMaxSearchTimeout));
+}
+
+Priority GetPriority(const v1::SearchRequest& request, Duration timeout) {
+  const bool is_batch = request.priority() == v1::PRIORITY_UNSPECIFIED
+                            ? timeout > kMaxInteractiveTimeout
+                            : request.priority() == v1::PRIORITY_BATCH;
+  return is_batch ? Priority::kBatch : Priority::kInteractive;
 }
 
 struct SearchScheduler::PendingSearch : QueuedQuery {
@@ -61,6 +59,7 @@ SearchScheduler::SearchScheduler(std::shared_ptr<Group> group, size_t thread_ind
       coordinator_(coordinator),
       tasks_(tasks) {
   group_->schedulers[thread_index] = this;
+  context_.node_queue = &group_->queue;
 }
 
 SearchTask SearchScheduler::Search(v1::SearchRequest request, SearchOptions options) {

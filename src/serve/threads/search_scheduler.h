@@ -20,6 +20,7 @@ struct SearchOptions {
 // Of a request that arrives at `now`.
 TimePoint ComputeDeadline(const v1::SearchRequest& request, TimePoint transport_deadline,
                           TimePoint now);
+Priority GetPriority(const v1::SearchRequest& request, Duration timeout);
 
 // One thread's access to the NodeQueue, confined to that thread. The schedulers of a group post to
 // each other, so none may be destroyed until all of their contexts have stopped.
