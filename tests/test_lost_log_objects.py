@@ -161,6 +161,35 @@ def test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once(start
     assert index.delete_row(8) == 8
 
 
+def test_retry_of_a_client_whose_clock_is_ahead_applies_once_beside_damage(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    options = {"request_id": f"fv-{int(time.time()) + 290}-{'0' * 32}", "timeout_ms": 60_000}
+    revision = cluster.run_json("delete", "items", 20, **options)["revision"]
+    index.delete_row(21)
+    # The second of these segments has a copy of the id.
+    paths = index.list_segment_paths()[-2:]
+    index.check_rows(index.delete_row(20))
+    restart_processes(cluster, ["controller0"], lambda: list(map(overwrite_file, paths)))
+    retry = cluster.run("delete", "items", 20, check=False, **options)
+    assert retry.returncode != 0 or f"revision {revision}." in retry.stdout
+
+
+def test_retry_with_a_generated_id_applies_once_beside_damage_that_a_build_has_replaced(
+    start_cluster,
+):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    options = {"request_id": f"fv-{int(time.time())}-{'0' * 32}", "timeout_ms": 60_000}
+    cluster.run("delete", "items", 20, **options)
+    index.delete_row(21)
+    paths = index.list_segment_paths()[-2:]
+    index.build_export(as_of_revision=index.upsert_rows([20]))
+    restart_processes(cluster, ["controller0"], lambda: list(map(overwrite_file, paths)))
+    assert "missing or damaged" in cluster.run_failing("delete", "items", 20, **options)
+    index.check_rows(index.delete_row(22))
+
+
 def test_log_is_not_repaired_beside_a_node_of_an_earlier_release(start_cluster):
     cluster = start_index(start_cluster, node_count=3).cluster
     cluster.kill("node2")

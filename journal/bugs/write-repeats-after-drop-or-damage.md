@@ -14,8 +14,14 @@ and reads it again before each commit. Meanwhile it refuses unknown ids that may
 or `repair-log` or a build from files gives it up.
 
 **Cost.** 40 bytes for each remembered call of a dropped index. During such damage, each commit takes about three more
-requests to the store, and writes with the caller's own ids are refused, as are the later calls of a file. A generated id passes if it states a later time than the next write, so a retry from a client
-whose clock is ahead can still apply twice. So can any call whose segment is damaged after a build from files has merged it.
+requests to the store, and writes with the caller's own ids are refused, as are the later calls of a file. A generated id passes if it states a later time than the next write.
+
+A second test repeated a call from a client whose clock was ahead, and one whose segment a build from files had replaced. Each segment now has the
+latest time that any id has stated, which bounds the skipped ids exactly, and a build no longer admits generated ids below that bound.
+
+**Limits.** After such a build, an id of the caller's own passes, and applies twice if it is that of the damaged segment. Refusing all such ids would leave
+`repair-log` as the only remedy, although the build has lost no write.
 
 **Tests.** `test_write_that_is_repeated_after_a_drop_is_refused`,
-`test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once`, `LogWriterTest`.
+`test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once`, the two tests of `test_lost_log_objects.py` that begin with
+`test_retry_`, `LogWriterTest`.

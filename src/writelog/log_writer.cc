@@ -99,6 +99,7 @@ absl::Status LogWriter::CommitCalls(std::span<pb::AppendRequest> calls, const ab
     if (entry == nullptr) {
       const auto [index, is_new] = entry_indices.try_emplace(call.id_hash(), entries.size());
       if (is_new) {
+        history_.AddIdTime(call.id_unix_seconds());
         entries.push_back({head_.revision + entries.size() + 1, call.id_hash(), call.content_hash(),
                            call.encoding_hash(), unix_seconds});
         call.mutable_record()->set_revision(entries.back().revision);

@@ -62,15 +62,19 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
   entries_.clear();
   entries_by_id_.clear();
   forgotten_unix_seconds_ = 0;
+  max_id_unix_seconds_ = 0;
   skipped_revisions_.clear();
   uint64_t term = 0;
   bool precedes_gap = false;
+  // Of the segment that was read last.
+  int64_t later_id_unix_seconds = 0;
   do {
     ASSIGN_OR_RETURN(const Segment segment, ReadCoveringSegment(log, revision));
     // A log that continues with a gap has given up its lost end.
     if (PrecedesLostSegment(segment, revision) && !precedes_gap) {
       if (!HasSkippedSegments()) {
-        skipped_unix_seconds_ = entries_.empty() ? unix_seconds : entries_.front().unix_seconds;
+        skipped_unix_seconds_ = std::max(
+            later_id_unix_seconds, entries_.empty() ? unix_seconds : entries_.front().unix_seconds);
       }
       skipped_revisions_.push_back(revision);
     }
@@ -78,6 +82,8 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
     term = std::max(term, segment.message.term());
     const pb::RequestEntries& requests = segment.message.requests();
     forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, requests.forgotten_unix_seconds());
+    later_id_unix_seconds = requests.max_id_unix_seconds();
+    max_id_unix_seconds_ = std::max(max_id_unix_seconds_, later_id_unix_seconds);
     for (int i = requests.revisions_size() - 1; i >= 0; --i) {
       const RequestEntry entry = ReadEntry(requests, i);
       if (entry.revision > revision) continue;
@@ -116,8 +122,9 @@ absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call,
         "a new request_id to write to the new index",
         entry->second->revision, call.index()));
   }
-  if (HasSkippedSegments() && skipped_revisions_.front() > replaced_revision &&
-      call.id_unix_seconds() <= skipped_unix_seconds_) {
+  if (HasSkippedSegments() &&
+      (call.id_unix_seconds() != 0 ? call.id_unix_seconds() <= skipped_unix_seconds_
+                                   : skipped_revisions_.front() > replaced_revision)) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "this request_id may be that of a write up to revision %d, whose object in the write log "
         "is missing or damaged; restore the object, give up its writes with `flashvec repair-log "
@@ -172,6 +179,7 @@ void RequestHistory::StoreEntries(std::span<const RequestEntry> new_entries,
   }
   pb::RequestEntries& requests = *segment.mutable_requests();
   requests.set_forgotten_unix_seconds(forgotten_unix_seconds_);
+  requests.set_max_id_unix_seconds(max_id_unix_seconds_);
   const auto store_entry = [&](const RequestEntry& entry) {
     requests.add_revisions(entry.revision);
     requests.add_id_hashes(entry.id_hash);

@@ -7,6 +7,7 @@
 // instead of every recent one.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -58,9 +59,13 @@ class RequestHistory {
   const RequestEntry* FindEntry(uint64_t id_hash) const;
   // For such an id. Returns FAILED_PRECONDITION if `call` may repeat one that is forgotten or
   // skipped, or repeats one from before a drop, and RESOURCE_EXHAUSTED if it cannot be remembered.
-  // The skipped calls up to `replaced_revision` are given up.
+  // An id that states no time passes if the skipped calls end at or below `replaced_revision`.
   absl::Status AdmitCall(const pb::AppendRequest& call, uint64_t replaced_revision = 0) const;
   void AddEntry(const RequestEntry& entry);
+  // Precedes StoreEntries for each call. `id_unix_seconds` is that of its pb::AppendRequest.
+  void AddIdTime(int64_t id_unix_seconds) {
+    max_id_unix_seconds_ = std::max(max_id_unix_seconds_, id_unix_seconds);
+  }
   void EraseExpiredEntries(int64_t unix_seconds);
   // Records that a drop of the index has undone all calls.
   void MarkEntriesAsDropped();
@@ -79,9 +84,11 @@ class RequestHistory {
   absl::flat_hash_map<uint64_t, const RequestEntry*> entries_by_id_;
   // The latest time of an erased entry.
   int64_t forgotten_unix_seconds_ = 0;
+  // See pb::RequestEntries.
+  int64_t max_id_unix_seconds_ = 0;
   // The last revision of each range of skipped calls, descending.
   std::vector<uint64_t> skipped_revisions_;
-  // No skipped call was committed later.
+  // No skipped call was committed later, or has an id that states a later time.
   int64_t skipped_unix_seconds_ = 0;
 };
 
