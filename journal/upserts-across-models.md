@@ -20,10 +20,24 @@ attempt of that read the merged rows as the export, and kept all old vectors.
 A model test found that both comparisons are silent with 40 rows. With `--allow-space-change` and fewer than 128 rows on
 either side, a build therefore assumes another space.
 
-A tag that is not served [continues the space of its latest build](bugs/reused-tag-serves-old-upserts.md), or begins a new one.
+A tag that is not served [continues the space of its latest version](bugs/reused-tag-serves-old-upserts.md), or begins a new one.
 
 Two versions that no build has compared can have one id and different spaces. `publish` refuses that on an index with
-writes.
+writes, and `rollback` [counts their upserts](bugs/rollback-mixes-uncompared-spaces.md).
+
+## Upserts during the build of an unserved tag
+
+Their model is that of the build, which has not yet been compared with the stored version.
+
+| Option | Result |
+| --- | --- |
+| Give them the stored space | [The stored version serves another model's vectors](bugs/stored-version-gets-upserts-of-build.md) |
+| Refuse the stored version once the build finds another space | Misses a build that is cancelled or still running, which is when the old model is published again |
+| Refuse them until the comparison | Stops the writer's stream for the first stages of every such build |
+| Always begin a new space | A build of the same model loses the upserts between its export and its start |
+| **A provisional space id, which the version joins to the stored one if they match** | Chosen. The manifest lists the joined ids, 8 bytes for each such build |
+
+A tag with a loaded version keeps the stored space, because a canary must have every write.
 
 ## A space without a version
 
@@ -34,10 +48,11 @@ After a failed or cancelled first build, only the upserts show the model of a ta
 | Keep the space | [Serves the vectors of another model](bugs/abandoned-build-passes-upserts.md) |
 | Always begin a new one | Every repeated build needs all upserts since its export again |
 | Keep it for the same input path | A path is reused for the next export, of any model |
-| **Keep it if it has no upserts, or if they resemble the export** | Chosen. A moved row proves no other model, but an unmoved one is evidence of the same |
+| Keep it if half of every prefix of the comparable upserts resembles the export | Inserts cannot be compared, so those of another model passed beside them |
+| **Join it if each call resembles the export** | Chosen. A call has one model, so one unmoved row vouches for its inserts |
 
-An upsert resembles the export if the nearest of about 1,024 sampled rows has its id. At least half of every prefix of the compared upserts must, so that
-a writer that changed its model is detected. Inserts cannot be compared.
+A call resembles the export if it has a row among about 1,024 sampled ones, and most such rows are nearest to their own id. On a large index, few
+calls have one, and a repeated build then needs a new export. One suffices, since it has its own space from its start.
 
 ## Which rows a version lacks
 
@@ -53,10 +68,20 @@ tag's export raise no balance until that tag has an upsert ([the bugs](bugs/miss
 Paired ids take no memory. Beyond 4 million entries, the ids are divided by hash, and the first part with a missing row
 gives an estimate.
 
+## Between the check and the switch
+
+Loading can take hours, and [the writes of that time were not counted](bugs/write-between-check-and-switch.md).
+
+| Option | Result |
+| --- | --- |
+| Check again before the switch | The placement loop would read hours of log, and still needs a barrier |
+| Let such a write cancel the publication | Puts an etcd commit in the write path, and one stray write discards the loading |
+| **Refuse such a write from the edit that starts the switch** | Chosen. The version would refuse most of them anyway once it is served |
+
+That edit holds the index's commit mutex while it reads the records since the check. It sets `TagRecord.write_guard`, so a later leader refuses them too.
+
 ## What it does not cover
 
 - A surplus upsert for the new tag hides one later upsert for only the old tag.
-- Upserts between the check and the switch are not counted, nor are those while both tags are served.
+- An upsert for only the old tag, or without an added attribute, is neither counted nor refused after the check. It has the same effect as after the switch.
 - A [rollback](bugs/rollback-loses-upserts.md) counts only the upserts since the served version's export.
-- Upserts during the build of an unpublished tag with versions have the stored space, even if the build finds another one. The stored version then
-  has them. A fix needs a provisional space that the build later joins to the stored one, and so two space ids in a manifest.

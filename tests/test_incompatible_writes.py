@@ -1,9 +1,16 @@
 """A version that cannot hold an acknowledged write is served only with an option."""
 
+import contextlib
+import os
+
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import flashvec
+from build_faults.messages import parse_message
+from harness import wait_until
 from harness.exports import build_export
 from test_model_changes import IDS, ROW_COUNT, assert_vectors, embed
 
@@ -108,6 +115,83 @@ def test_rollback_that_restores_an_attribute_needs_no_option_without_upserts(clu
     client.update("updated", [7], {"price": [1]})
     cluster.run("rollback", "updated")
     assert client.get("updated", [7], timeout=60).attributes["stock"].tolist() == [7]
+
+
+def test_rollback_counts_the_values_that_the_earlier_type_of_an_attribute_cannot_hold(cluster):
+    build_export(cluster, "retyped", IDS, VECTORS, {"price": IDS})
+    build_export(cluster, "retyped", IDS, VECTORS, {"price": IDS + 0.5}, allow_schema_change=True)
+    client = cluster.connect()
+    client.update("retyped", [6, 7, 8], {"price": [1.0, 1.5, 2.5]})
+    assert "lacks 2 rows, such as id 7," in cluster.run_failing("rollback", "retyped")
+    client.update("retyped", [7, 8], {"price": [2.0, None]})
+    cluster.run("rollback", "retyped")
+    rows = client.get("retyped", [6, 7, 8], timeout=60)
+    assert rows.attributes["price"].tolist() == [1, 2, None]
+
+
+@contextlib.contextmanager
+def block_loading(cluster, version):
+    """Replaces the object with the lists of `version` by a FIFO, which a node cannot open."""
+    store = cluster.directory / "store"
+    versions = cluster.connect_admin().get_index("items").versions
+    (key,) = (each.summary.manifest_key for each in versions if each.version == version)
+    manifest = parse_message("flashvec.pb.VersionManifest", (store / key).read_bytes())
+    path = store / manifest.partitions[0].lists.key
+    hidden_path = path.rename(cluster.directory / "lists")
+    os.mkfifo(path)
+    try:
+        yield
+    finally:
+        fifo_path = cluster.directory / "fifo"
+        fifo_path.hardlink_to(path)
+        hidden_path.rename(path)
+        os.close(os.open(fifo_path, os.O_RDWR))
+
+
+@pytest.mark.parametrize(
+    ("change", "allows_loss"), [("space", False), ("cosine", False), ("space", True)]
+)
+def test_upsert_that_a_loading_version_cannot_hold_is_refused(start_cluster, change, allows_loss):
+    cluster = start_cluster(nodes=1, workers=1)
+    build_export(cluster, "items", IDS, VECTORS)
+    client = cluster.connect()
+    vector = VECTORS[7:8] * (change == "space")
+    first_revision = client.upsert("items", [7], vector, request_id="first", timeout=60)
+    options = {"allow_schema_change": True, "allow_space_change": change == "space"}
+    build_options = {"as_of_revision": client.delete("items", [7]), "no_publish": True}
+    ids, model, metric = np.delete(IDS, 7), *((2, "l2") if change == "space" else (1, "cosine"))
+    build_export(cluster, "items", ids, embed(model, ids), metric=metric, **options | build_options)
+    with block_loading(cluster, 2):
+        job = cluster.spawn("publish", "items", 2, allow_missing_upserts=allows_loss, **options)
+        wait_until(lambda: "loading" in cluster.get_versions_by_state("items"))
+        assert client.upsert("items", [7], vector, request_id="first") == first_revision
+        client.delete("items", [8])
+        if allows_loss:
+            client.upsert("items", [9], vector)
+        else:
+            with pytest.raises(flashvec.FailedPreconditionError, match="switching to version 2"):
+                client.upsert("items", [9], vector)
+    assert job.wait(60) == 0
+    client.upsert("items", [9], embed(model, [7]), timeout=60)
+    assert_vectors(client, "items", [9], embed(model, [7]))
+
+
+def test_rollback_counts_the_upserts_that_reached_a_standby_of_another_model(cluster):
+    # Like those of release 0.5.0, the versions of concurrent first builds have one space id.
+    cluster.kill("worker0")
+    try:
+        for model in (1, 2):
+            path = cluster.directory / f"mixed{model}.parquet"
+            pq.write_table(pa.table({"id": IDS, "embedding": list(embed(model, IDS))}), path)
+            options = {"metric": "l2", "k_range": "10:100", "encoding": "raw", "detach": True}
+            cluster.run("build", "mixed", input=path, no_publish=True, **options)
+    finally:
+        cluster.start()
+    for version in (1, 2):
+        cluster.run("attach", "mixed", version)
+        cluster.run("publish", "mixed", version, allow_space_change=True)
+    cluster.connect().upsert("mixed", [7, 8], embed(2, [7, 8], edition=1), timeout=60)
+    assert "lacks 2 rows, such as id 7," in cluster.run_failing("rollback", "mixed")
 
 
 def test_new_export_of_the_served_tag_leaves_a_pair_of_upserts_complete(cluster):

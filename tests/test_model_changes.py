@@ -337,23 +337,60 @@ def test_tag_without_a_version_can_be_deleted(cluster, stop_worker):
     assert "NOT_FOUND" in cluster.run_failing("unpublish", "reset", **options)
 
 
-@pytest.mark.xfail(
-    reason="upserts during a build have the space of the stored version",
-    raises=AssertionError,
-    strict=True,
-)
+@pytest.mark.parametrize("outcome", ["stored", "cancelled"])
 def test_stored_version_does_not_serve_the_upserts_during_the_build_of_a_later_model(
+    cluster, stop_worker, outcome
+):
+    index = f"during_{outcome}"
+    client = build_unpublished_tag(cluster, index, delete_versions=False)
+    stop_worker()
+    options = {"model_tag": "v2", "as_of_revision": client.get_revision(index), "detach": True}
+    build_export(cluster, index, IDS, embed(3, IDS), no_publish=True, **options)
+    client.upsert(index, [7], embed(3, [7]), model_tag="v2")
+    if outcome == "cancelled":
+        cluster.run("cancel", index, 3)
+    cluster.start()
+    if outcome == "stored":
+        cluster.run("attach", index, 3)
+    client.upsert(index, [8], embed(3, [8]), model_tag="v2")
+    if outcome == "stored":
+        cluster.run("publish", index, 3)
+        assert_vectors(client, index, [7, 8], embed(3, [7, 8]), model_tag="v2")
+        cluster.run("unpublish", index, model_tag="v2")
+    assert "go to a later build" in cluster.run_failing("publish", index, 2)
+    cluster.run("publish", index, 2, allow_missing_upserts=True)
+    assert_vectors(client, index, [7, 8], embed(2, [7, 8]), model_tag="v2")
+
+
+def test_build_of_the_stored_model_has_the_upserts_from_before_and_during_it(cluster, stop_worker):
+    client = build_unpublished_tag(cluster, "joined", delete_versions=False)
+    stop_worker()
+    options = {"model_tag": "v2", "as_of_revision": 0}
+    build_export(cluster, "joined", IDS, embed(2, IDS), detach=True, **options)
+    ids = [7, 8, *WRITTEN_IDS]
+    vectors = embed(2, ids, edition=1)
+    client.upsert("joined", ids[:1], vectors[:1], model_tag="v2")
+    cluster.start()
+    cluster.run("attach", "joined", 3)
+    client.upsert("joined", ids[1:2], vectors[1:2], model_tag="v2")
+    assert_vectors(client, "joined", ids, vectors, model_tag="v2")
+    assert "lacks 1 rows, such as id 7," in cluster.run_failing("publish", "joined", 2)
+    cluster.run("rebuild", "joined", model_tag="v2")
+    build_export(cluster, "joined", IDS, embed(2, IDS), **options)
+    assert_vectors(client, "joined", ids, vectors, model_tag="v2")
+
+
+def test_build_does_not_serve_the_inserts_of_another_model_beside_matching_upserts(
     cluster, stop_worker
 ):
-    client = build_unpublished_tag(cluster, "during", delete_versions=False)
-    stop_worker()
-    options = {"model_tag": "v2", "as_of_revision": client.get_revision("during"), "detach": True}
-    build_export(cluster, "during", IDS, embed(3, IDS), no_publish=True, **options)
-    client.upsert("during", [7], embed(3, [7]), model_tag="v2")
-    cluster.start()
-    cluster.run("attach", "during", 3)
-    cluster.run("publish", "during", 2, allow_missing_upserts=True)
-    assert_vectors(client, "during", [7], embed(2, [7]), model_tag="v2")
+    client = abandon_first_build(cluster, stop_worker, "inserts", "failed")
+    new_ids = [ROW_COUNT + 100]
+    client.upsert("inserts", new_ids, embed(3, new_ids), model_tag="v2")
+    options = {"model_tag": "v2", "as_of_revision": 0, "check": False}
+    build = build_export(cluster, "inserts", IDS, embed(2, IDS), **options)
+    assert "lacks 41 rows" in build.stderr
+    cluster.run("publish", "inserts", 3, allow_missing_upserts=True)
+    assert not client.get("inserts", new_ids, model_tag="v2", timeout=60).found.any()
 
 
 def test_added_attribute_is_writable_during_its_build_and_not_erased(cluster, stop_worker):

@@ -10,7 +10,10 @@ published with their vectors. `unpublish --delete-versions` could not reset the 
 **Fix.** Such a build compares its input with the upserts of that space, and [keeps the space only on evidence](../upserts-across-models.md#a-space-without-a-version).
 Otherwise the publication counts them as missing. A tag that has only builds can be deleted.
 
-**Cost.** One task reads the retained log. A repeated build of the same model loses the space if none of its 1,024 sampled rows was upserted, or
+A second test showed that another model's inserts passed beside matching upserts, so each call now needs its own evidence.
+
+**Cost.** One task reads the retained log. A repeated build of the same model loses the space if one call has none of its 1,024 sampled rows, or
 if it applies no write. The rows that were upserted since its export must then be sent again.
 
-**Tests.** `test_build_does_not_serve_the_upserts_for_an_abandoned_build_of_another_model` and the three tests after it.
+**Tests.** `test_build_does_not_serve_the_upserts_for_an_abandoned_build_of_another_model` and the three tests after it;
+`test_build_does_not_serve_the_inserts_of_another_model_beside_matching_upserts`.

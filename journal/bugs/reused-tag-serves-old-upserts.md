@@ -20,8 +20,5 @@ build carry it.
 
 **Cost.** One more comparison in the build of an unserved tag. On an index with writes, a new tag is not published while a node of 0.5.0 runs.
 
-**Not covered.** Upserts during the build of an unpublished tag that still has versions belong to the stored space. If the build then finds
-another one, its publication counts them as missing, and the stored version has them.
-
 **Tests.** `test_reused_tag_does_not_serve_the_upserts_of_its_earlier_model`, the three tests after it, and
 `test_first_builds_of_two_models_do_not_share_the_upserts`.

@@ -13,6 +13,6 @@ again. The write itself cannot be refused: taking the type from the first write 
 wrong one, and JSON Lines have no schema to read at the start.
 
 **Cost.** A version that adds an attribute reads the log from its export instead of from the start of its build. A value
-that a node accepts before it learns of the stored version, but commits after the check, is not counted.
+that a node accepts before it learns of the stored version, but commits after the check, is [refused](write-between-check-and-switch.md).
 
 **Tests.** `test_value_of_the_wrong_type_for_an_added_attribute_is_not_served_as_null`.

@@ -163,6 +163,7 @@ pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
   pb::VersionRecord record;
   record.set_format_version(manifest.format_version());
   record.set_space_id(manifest.space_id());
+  *record.mutable_joined_space_ids() = manifest.joined_space_ids();
   record.set_has_precise_lists(manifest.codec().has_precise_list_encoding());
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     record.set_copy_bytes(record.copy_bytes() + partition.lists().size());

@@ -127,9 +127,11 @@ class LogService final : public pb::LogService::CallbackService {
 
 }  // namespace
 
-LogLeader::LogLeader(ObjectStore& store, std::shared_ptr<LogCatalog> catalog)
+LogLeader::LogLeader(ObjectStore& store, std::shared_ptr<LogCatalog> catalog,
+                     std::shared_ptr<CommitMutexes> commit_mutexes)
     : store_(store),
       catalog_(std::move(catalog)),
+      commit_mutexes_(std::move(commit_mutexes)),
       heads_([this] { return catalog_->ReadHeads(); },
              [this](const pb::LogHeads& heads) { return catalog_->WriteHeads(heads); }),
       pool_(kMaxThreadCount),
@@ -487,14 +489,19 @@ std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log, Batch& ba
   const std::string& index = log.stored.index();
   std::vector<absl::StatusOr<uint64_t>> results(
       batch.calls.size(), absl::NotFoundError(absl::StrCat("index ", index, " was dropped")));
+  const std::lock_guard commit_lock(commit_mutexes_->GetMutex(index));
   const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
   const uint64_t dropped_version = record->last_dropped_version();
   log.writer->SetReplacedRevision(FindReplacedRevision(*record));
   std::vector<pb::AppendRequest> requests;
   std::vector<size_t> positions;
+  std::vector<absl::Status> guard_refusals;
   for (size_t i = 0; i < batch.calls.size(); ++i) {
     pb::AppendRequest& request = batch.calls[i].request;
     if (!request.is_lookup() && request.version() <= dropped_version) continue;
+    guard_refusals.push_back(CheckWriteGuards(*record, request));
+    // An earlier attempt may have committed the call.
+    if (!guard_refusals.back().ok()) request.set_is_lookup(true);
     requests.push_back(std::move(request));
     positions.push_back(i);
   }
@@ -502,7 +509,8 @@ std::vector<absl::StatusOr<uint64_t>> LogLeader::AppendBatch(Log& log, Batch& ba
   batch.refusal.Update(GetMemoryRefusal(index));
   const auto revisions = log.writer->AppendCalls(requests, batch.refusal);
   for (size_t i = 0; i < positions.size(); ++i) {
-    results[positions[i]] = revisions[i];
+    const bool is_refused = !guard_refusals[i].ok() && absl::IsNotFound(revisions[i].status());
+    results[positions[i]] = is_refused ? guard_refusals[i] : revisions[i];
     if (IsOutcomeUnknown(revisions[i].status())) log.may_be_outdated = true;
   }
   return results;

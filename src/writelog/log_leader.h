@@ -31,6 +31,7 @@
 #include "writelog/log_repair.h"
 #include "writelog/log_writer.h"
 #include "writelog/write_account.h"
+#include "writelog/write_guard.h"
 
 namespace flashvec {
 
@@ -67,7 +68,8 @@ class LogLeader {
   using AppendCallback = std::function<void(const absl::StatusOr<uint64_t>& revision)>;
 
   // Does no I/O. `store` must outlive the object.
-  LogLeader(ObjectStore& store, std::shared_ptr<LogCatalog> catalog);
+  LogLeader(ObjectStore& store, std::shared_ptr<LogCatalog> catalog,
+            std::shared_ptr<CommitMutexes> commit_mutexes = std::make_shared<CommitMutexes>());
   ~LogLeader();
 
   // Fails the queued calls and all later ones with UNAVAILABLE. Does not block.
@@ -170,6 +172,7 @@ class LogLeader {
 
   ObjectStore& store_;
   const std::shared_ptr<LogCatalog> catalog_;
+  const std::shared_ptr<CommitMutexes> commit_mutexes_;
   const LeaseTime verification_time_ = GetLeaseTime() + kFencingDelay;
   const TimePoint start_time_ = Clock::now();
   LogFeed feed_;

@@ -1,7 +1,8 @@
 #include "writelog/pending_schemas.h"
 
+#include <algorithm>
 #include <cstdint>
-#include <ranges>
+#include <optional>
 #include <utility>
 
 #include "catalog/records.h"
@@ -23,14 +24,43 @@ bool IsUnregisteredFileBuild(const pb::IndexRecord& index, const pb::BuildLogEnt
           build.version() > unpublished->second.last_reserved_version());
 }
 
+// Returns the version of `model_tag` with the latest export, or 0.
+uint64_t FindLatestVersion(const pb::IndexRecord& index, const std::string& model_tag) {
+  std::pair<uint64_t, uint64_t> latest;
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().model_tag() != model_tag) continue;
+    latest = std::max(latest, {GetExportBuild(record.summary()), version});
+  }
+  return latest.second;
+}
+
 }  // namespace
+
+WriteSchema GetWriteSchema(const pb::VersionRecord& record) {
+  const v1::VersionSummary& summary = record.summary();
+  WriteSchema schema = {summary.model_tag(), summary.metric(), summary.dimension()};
+  schema.space_id = record.space_id();
+  schema.joined_space_ids.assign(record.joined_space_ids().begin(),
+                                 record.joined_space_ids().end());
+  for (const v1::AttributeSchema& attribute : summary.attributes()) {
+    schema.attributes.push_back({attribute.name(), attribute.type()});
+  }
+  return schema;
+}
 
 PendingSchemas ListPendingSchemas(const pb::IndexRecord& index) {
   std::map<uint64_t, WriteSchema> schemas_by_input_version;
   for (const pb::BuildLogEntry& build : index.build_log()) {
     // A failed build counts, so that writers continue until it is repeated.
-    if (!IsUnregisteredFileBuild(index, build) ||
-        build.state() == pb::BuildLogEntry::STATE_CANCELLED) {
+    if (!IsUnregisteredFileBuild(index, build)) continue;
+    // The upserts for a cancelled build must not pass to an earlier one, of any model.
+    const auto has_same_tag = [&](const auto& entry) {
+      return entry.second.model_tag == build.model_tag();
+    };
+    if (build.state() == pb::BuildLogEntry::STATE_CANCELLED &&
+        (build.space_id() != build.version() ||
+         (FindLatestVersion(index, build.model_tag()) == 0 &&
+          std::ranges::none_of(schemas_by_input_version, has_same_tag)))) {
       continue;
     }
     WriteSchema schema = {build.model_tag(), build.metric()};
@@ -39,13 +69,7 @@ PendingSchemas ListPendingSchemas(const pb::IndexRecord& index) {
     schemas_by_input_version[build.version()] = schema;
   }
   for (const auto& [version, record] : index.versions()) {
-    const v1::VersionSummary& summary = record.summary();
-    WriteSchema schema = {summary.model_tag(), summary.metric(), summary.dimension()};
-    schema.space_id = record.space_id();
-    for (const v1::AttributeSchema& attribute : summary.attributes()) {
-      schema.attributes.push_back({attribute.name(), attribute.type()});
-    }
-    schemas_by_input_version[GetExportBuild(summary)] = schema;
+    schemas_by_input_version[GetExportBuild(record.summary())] = GetWriteSchema(record);
   }
   PendingSchemas schemas;
   for (const auto& [input_version, schema] : schemas_by_input_version) {
@@ -60,26 +84,34 @@ PendingSchemas ListPendingSchemas(const pb::IndexRecord& index) {
 
 AssumedSpace ChooseAssumedSpace(const pb::IndexRecord& index, const std::string& model_tag,
                                 uint64_t replaced_version) {
-  if (replaced_version != 0) {
-    return {index.versions().at(replaced_version).space_id(), replaced_version};
+  AssumedSpace space = {.version = replaced_version != 0 ? replaced_version
+                                                         : FindLatestVersion(index, model_tag)};
+  pb::JoinableSpaces& joinable = space.joinable_spaces;
+  std::optional<WriteSchema> schema;
+  uint64_t export_build = 0;
+  if (space.version != 0) {
+    const pb::VersionRecord& record = index.versions().at(space.version);
+    schema = GetWriteSchema(record);
+    export_build = GetExportBuild(record.summary());
+    *joinable.mutable_inherited_ids() = record.joined_space_ids();
   }
-  // By the build that read the input files, and then by version.
-  std::map<std::pair<uint64_t, uint64_t>, AssumedSpace> spaces;
-  for (const pb::BuildLogEntry& build : index.build_log()) {
-    if (IsUnregisteredFileBuild(index, build) && build.model_tag() == model_tag) {
-      spaces[{build.version(), 0}] = {build.space_id()};
+  // Only a named tag accepts upserts while it is not served.
+  if (!model_tag.empty() && FindCurrentVersion(index, model_tag) == 0) {
+    for (const pb::BuildLogEntry& build : index.build_log()) {
+      if (IsUnregisteredFileBuild(index, build) && build.model_tag() == model_tag &&
+          build.version() > export_build && !(schema && schema->ContainsSpace(build.space_id()))) {
+        joinable.add_unverified_ids(build.space_id());
+      }
     }
+    // A loaded version has every write.
+    joinable.set_has_provisional_id(schema && !index.tags().contains(model_tag));
   }
-  for (const auto& [version, record] : index.versions()) {
-    if (record.summary().model_tag() != model_tag) continue;
-    spaces[{GetExportBuild(record.summary()), version}] = {record.space_id(), version};
+  if (schema) {
+    space.space_id = schema->space_id;
+  } else if (index.has_writes() || !joinable.unverified_ids().empty()) {
+    space.space_id = kNewSpaceId;
   }
-  if (spaces.empty()) return {index.has_writes() ? kNewSpaceId : 0};
-  const uint64_t space_id = spaces.rbegin()->second.space_id;
-  for (const auto& [key, space] : std::views::reverse(spaces)) {
-    if (space.space_id == space_id && space.version != 0) return space;
-  }
-  return {space_id};
+  return space;
 }
 
 }  // namespace flashvec

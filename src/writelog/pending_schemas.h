@@ -18,6 +18,9 @@ using PendingSchemas = std::map<std::string, WriteSchema, std::less<>>;
 
 PendingSchemas ListPendingSchemas(const pb::IndexRecord& index);
 
+// Lacks WriteSchema::has_wide_ids.
+WriteSchema GetWriteSchema(const pb::VersionRecord& record);
+
 // For a build that has no version number yet: the space id will be that number.
 inline constexpr uint64_t kNewSpaceId = UINT64_MAX;
 
@@ -26,11 +29,12 @@ struct AssumedSpace {
   uint64_t space_id = 0;
   // The version with which the build compares its input, or 0.
   uint64_t version = 0;
+  pb::JoinableSpaces joinable_spaces;
 };
 
-// Returns the space of `replaced_version` or, if that is 0, of the latest build of `model_tag`. A
-// tag without a build or version gets a new space, since the log may have the upserts of a deleted
-// tag with its name.
+// Returns the space of `replaced_version` or, if that is 0, of the latest version of `model_tag`. A
+// tag without one gets a new space, since the log may have the upserts of another build, or of a
+// deleted tag with its name.
 AssumedSpace ChooseAssumedSpace(const pb::IndexRecord& index, const std::string& model_tag,
                                 uint64_t replaced_version);
 

@@ -53,6 +53,8 @@ WriteSchema GetWriteSchema(const pb::VersionManifest& manifest) {
          column.keys().empty() ? "" : std::string(GetTypeName(GetColumnType(column)))});
   }
   schema.space_id = manifest.space_id();
+  schema.joined_space_ids.assign(manifest.joined_space_ids().begin(),
+                                 manifest.joined_space_ids().end());
   schema.has_wide_ids = manifest.codec().id_bits() == 64;
   return schema;
 }
@@ -66,7 +68,7 @@ std::optional<std::string> ProjectKey(std::string_view key, KeyType type) {
 ProjectedWrite ProjectRecord(const pb::WriteRecord& record, const WriteSchema& schema) {
   ProjectedWrite write = {.revision = record.revision(), .kind = record.kind()};
   if (write.kind == pb::WRITE_KIND_UPSERT &&
-      (record.model_tag() != schema.model_tag || record.space_id() != schema.space_id ||
+      (record.model_tag() != schema.model_tag || !schema.ContainsSpace(record.space_id()) ||
        record.dimension() != schema.dimension)) {
     write.kind = pb::WRITE_KIND_UPDATE;
   }

@@ -1,6 +1,7 @@
 // What a record of the write log means for one version. Nodes and builds share this definition.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -31,6 +32,11 @@ struct WriteSchema {
   bool has_wide_ids = false;
   // See pb::VersionManifest.
   uint64_t space_id = 0;
+  std::vector<uint64_t> joined_space_ids;
+
+  bool ContainsSpace(uint64_t id) const {
+    return id == space_id || std::ranges::count(joined_space_ids, id) != 0;
+  }
 };
 
 WriteSchema GetWriteSchema(const pb::VersionManifest& manifest);

@@ -26,15 +26,16 @@ def record_publication(scenario, version):
     scenario.model.replace_roles(version.tag, serving=version, standby=standby)
 
 
-def is_uncountable_change(model, version, refusal):
-    """Whether the log may lack upserts for another space, or without an attribute of `version`."""
+def is_uncountable_change(model, version, refusal, is_rollback=False):
+    """Whether the log may lack writes for another space, or for other attributes of `version`."""
     served = model.get_version(version.tag)
-    return (
-        "trimmed writes" in refusal
-        and served is not None
-        and (served.space != version.space or bool(version.schema.keys() - served.schema.keys()))
-        and served.export_revision < max(model.trimmed_revision, model.expired_revision)
-    )
+    if "trimmed writes" not in refusal or served is None:
+        return False
+    # Only a rollback counts the values of another type.
+    list_attributes = dict.items if is_rollback else dict.keys
+    has_other_attributes = not list_attributes(version.schema) <= list_attributes(served.schema)
+    is_trimmed = served.export_revision < max(model.trimmed_revision, model.expired_revision)
+    return is_trimmed and (served.space != version.space or has_other_attributes)
 
 
 def check_refusal(scenario, version, refusal):
@@ -149,21 +150,27 @@ def roll_back(scenario):
     scenario.log_message(f"rollback {tag=}")
     if standby := model.get_version(tag, "standby"):
         served = model.get_version(tag)
+        later_writes = [each for each in model.log if each.revision > served.export_revision]
+        has_invalid_values = standby.has_invalid_values(later_writes)
         try:
             scenario.admin.rollback(INDEX, tag)
-            later_writes = [each for each in model.log if each.revision > served.export_revision]
             lost_upserts = standby.find_missing_upserts(later_writes).values()
             assert not any(map(served.receives_vectors, lost_upserts)), "the rollback lost upserts"
         except flashvec.FailedPreconditionError as error:
             restored_names = standby.schema.keys() - served.schema.keys()
-            assert served.space != standby.space or restored_names, error
+            changes_schema = not standby.schema.items() <= served.schema.items()
+            assert served.space != standby.space or changes_schema, error
             scenario.log_message(f"refused: {error}")
-            assert is_uncountable_change(model, standby, str(error)) or any(
-                write.operation == "upsert"
-                and write.tag == tag
-                and (write.space != standby.space or restored_names - write.attributes.keys())
-                for write in model.log
-                if write.revision > served.export_revision
+            is_uncountable = is_uncountable_change(model, standby, str(error), is_rollback=True)
+            assert (
+                is_uncountable
+                or has_invalid_values
+                or any(
+                    write.operation == "upsert"
+                    and write.tag == tag
+                    and (write.space != standby.space or restored_names - write.attributes.keys())
+                    for write in later_writes
+                )
             ), error
             scenario.admin.rollback(INDEX, tag, allow_missing_upserts=True)
         model.replace_roles(tag, serving=standby, rolled_back=model.get_version(tag))

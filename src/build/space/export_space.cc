@@ -1,6 +1,7 @@
 #include "build/space/export_space.h"
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -47,53 +48,44 @@ absl::StatusOr<std::string> FindSpaceChangeOfExport(const TaskContext& context,
   return FindSpaceChange(context.store(), compared, sample, revision);
 }
 
-// The upserts of the assumed space from before the build.
-struct EarlierUpserts {
-  bool exist = false;
-  // The first of those whose id is in a sample, in the order of the log.
-  Matrix vectors;
-  // For each, the row of its id in that sample.
-  std::vector<size_t> sample_rows;
+// Tests whether upserts are from the model of a sample of the export. The nearest sampled row of
+// another model's upsert has its id only by chance.
+class UpsertMatcher {
+ public:
+  UpsertMatcher(Metric metric, const pb::RowSample& sample) : metric_(metric) {
+    if (ViewRows(sample).row_count() < kMinDistributionRowCount) return;
+    rows_ = metric == kCosine ? NormalizeRows(ViewRows(sample)) : Matrix(ViewRows(sample));
+    for (int row = 0; row < sample.ids_size(); ++row) rows_by_id_[sample.ids(row)] = row;
+  }
+
+  // A call has one model, so its sampled rows vouch for the others. It needs at least one.
+  bool MatchesCall(const pb::WriteRecord& record) const {
+    const size_t dimension = record.dimension();
+    Matrix vectors(0, dimension);
+    std::vector<size_t> sample_rows;
+    for (int row = 0; row < record.ids_size(); ++row) {
+      const auto sample_row = rows_by_id_.find(record.ids(row));
+      if (sample_row == rows_by_id_.end()) continue;
+      vectors.AppendRow({record.vectors().data() + row * dimension, dimension});
+      sample_rows.push_back(sample_row->second);
+    }
+    if (sample_rows.empty()) return false;
+    if (metric_ == kCosine) vectors = NormalizeRows(vectors);
+    const GroundTruth neighbors = SearchExactly(kL2, rows_, vectors, 1);
+    size_t match_count = 0;
+    for (size_t row = 0; row < sample_rows.size(); ++row) {
+      if (neighbors[row][0].id == sample_rows[row]) ++match_count;
+    }
+    return 2 * match_count > sample_rows.size();
+  }
+
+ private:
+  const Metric metric_;
+  Matrix rows_;
+  absl::flat_hash_map<uint64_t, size_t> rows_by_id_;
 };
 
-absl::StatusOr<EarlierUpserts> ReadEarlierUpserts(const TaskContext& context,
-                                                  const pb::RowSample& sample) {
-  const pb::BuildSpec& spec = context.spec();
-  absl::flat_hash_map<uint64_t, size_t> rows_by_id;
-  for (int row = 0; row < sample.ids_size(); ++row) rows_by_id[sample.ids(row)] = row;
-  const size_t dimension = sample.dimension();
-  EarlierUpserts upserts{.vectors = Matrix(0, dimension)};
-  const auto is_complete = [&] {
-    return upserts.exist && upserts.sample_rows.size() >= rows_by_id.size();
-  };
-  const auto add_record = [&](const pb::WriteRecord& record) {
-    if (record.kind() != pb::WRITE_KIND_UPSERT || record.model_tag() != spec.model_tag() ||
-        record.space_id() != spec.assumed_space_id() || record.dimension() != dimension) {
-      return absl::OkStatus();
-    }
-    upserts.exist = true;
-    for (int row = 0; row < record.ids_size() && !is_complete(); ++row) {
-      const auto sample_row = rows_by_id.find(record.ids(row));
-      if (sample_row == rows_by_id.end()) continue;
-      upserts.vectors.AppendRow({record.vectors().data() + row * dimension, dimension});
-      upserts.sample_rows.push_back(sample_row->second);
-    }
-    return is_complete() ? absl::CancelledError("the sample is complete") : absl::OkStatus();
-  };
-  // A later build may replay those from before this export too.
-  ASSIGN_OR_RETURN(const LogRange log, ReadLogRange(context.store(), spec.index()));
-  const absl::Status status = ReadLogRecords(context.store(), spec.index(),
-                                             std::min(log.start_revision, spec.base_revision()),
-                                             spec.base_revision(), add_record);
-  // The log was trimmed meanwhile.
-  if (absl::IsOutOfRange(status)) return absl::UnavailableError(status.message());
-  if (!is_complete()) RETURN_IF_ERROR(status);
-  return upserts;
-}
-
-// Whether the assumed space, which has no version, has upserts that may be from another model. The
-// nearest sampled row of such an upsert has its id only by chance. Most upserts of every prefix
-// must have that property, since a writer may have changed its model before the build.
+// Whether JoinableSpaces.unverified_ids have an upsert that may be from another model.
 absl::StatusOr<bool> HasUnrelatedUpserts(const TaskContext& context, uint32_t dimension) {
   const pb::BuildSpec& spec = context.spec();
   const bool is_merged = context.input().has_snapshot();
@@ -104,19 +96,25 @@ absl::StatusOr<bool> HasUnrelatedUpserts(const TaskContext& context, uint32_t di
     RETURN_IF_ERROR(AddSampledRows(context, kRetainedSampleKey, sample));
     RETURN_IF_ERROR(AddSampledRows(context, kHiddenSampleKey, sample));
   }
-  ASSIGN_OR_RETURN(const EarlierUpserts upserts, ReadEarlierUpserts(context, sample));
-  if (upserts.sample_rows.empty() || ViewRows(sample).row_count() < kMinDistributionRowCount) {
-    return upserts.exist;
-  }
-  const GroundTruth neighbors =
-      spec.metric() == kCosine
-          ? SearchExactly(kL2, NormalizeRows(ViewRows(sample)), NormalizeRows(upserts.vectors), 1)
-          : SearchExactly(kL2, ViewRows(sample), upserts.vectors, 1);
-  int excess = 0;
-  for (size_t row = 0; row < upserts.sample_rows.size(); ++row) {
-    excess += neighbors[row][0].id == upserts.sample_rows[row] ? 1 : -1;
-    if (excess < 0) return true;
-  }
+  const UpsertMatcher matcher(spec.metric(), sample);
+  bool has_unrelated_call = false;
+  const auto check_record = [&](const pb::WriteRecord& record) {
+    has_unrelated_call =
+        record.kind() == pb::WRITE_KIND_UPSERT && record.model_tag() == spec.model_tag() &&
+        record.dimension() == dimension &&
+        std::ranges::count(spec.joinable_spaces().unverified_ids(), record.space_id()) != 0 &&
+        !matcher.MatchesCall(record);
+    return has_unrelated_call ? absl::CancelledError("the result is known") : absl::OkStatus();
+  };
+  // A later build may replay those from before this export too.
+  ASSIGN_OR_RETURN(const LogRange log, ReadLogRange(context.store(), spec.index()));
+  const absl::Status status = ReadLogRecords(context.store(), spec.index(),
+                                             std::min(log.start_revision, spec.base_revision()),
+                                             spec.base_revision(), check_record);
+  // The log was trimmed meanwhile.
+  if (absl::IsOutOfRange(status)) return absl::UnavailableError(status.message());
+  if (has_unrelated_call || IsMissingOrDamaged(status)) return true;
+  RETURN_IF_ERROR(status);
   return false;
 }
 
@@ -138,17 +136,35 @@ absl::StatusOr<bool> IsInOtherSpace(const TaskContext& context, uint64_t row_cou
 
 }  // namespace
 
-absl::StatusOr<uint64_t> ChooseSpaceId(const TaskContext& context, const pb::Snapshot& snapshot) {
+absl::StatusOr<SpaceChoice> ChooseSpace(const TaskContext& context, const pb::Snapshot& snapshot) {
   const pb::BuildSpec& spec = context.spec();
-  const uint64_t assumed_id =
-      context.input().has_snapshot() ? context.layout().space_id() : spec.assumed_space_id();
-  if (!ComparesExportSpace(spec) || assumed_id == spec.version()) return assumed_id;
-  const absl::StatusOr<bool> is_in_other_space =
-      spec.has_space_manifest() ? IsInOtherSpace(context, snapshot.vector_count())
-                                : HasUnrelatedUpserts(context, snapshot.dimension());
-  if (IsMissingOrDamaged(is_in_other_space.status())) return assumed_id;
-  RETURN_IF_ERROR(is_in_other_space.status());
-  return *is_in_other_space ? spec.version() : assumed_id;
+  SpaceChoice choice = context.input().has_snapshot() ? GetSpaceChoice(context.layout())
+                                                      : SpaceChoice{spec.assumed_space_id()};
+  if (spec.has_space_manifest() && choice.space_id != spec.version()) {
+    const absl::StatusOr<bool> is_in_other_space = IsInOtherSpace(context, snapshot.vector_count());
+    if (!IsMissingOrDamaged(is_in_other_space.status())) {
+      RETURN_IF_ERROR(is_in_other_space.status());
+    }
+    if (is_in_other_space.value_or(false)) choice.space_id = spec.version();
+  }
+  if (!spec.joinable_spaces().unverified_ids().empty() && !choice.rejects_unverified_spaces) {
+    ASSIGN_OR_RETURN(choice.rejects_unverified_spaces,
+                     HasUnrelatedUpserts(context, snapshot.dimension()));
+  }
+  return choice;
+}
+
+std::vector<uint64_t> ListJoinedSpaceIds(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
+  const pb::JoinableSpaces& spaces = spec.joinable_spaces();
+  std::set<uint64_t> ids;
+  if (layout.space_id() != spec.version()) {
+    ids.insert(spaces.inherited_ids().begin(), spaces.inherited_ids().end());
+    if (spaces.has_provisional_id()) ids.insert(spec.version());
+  }
+  if (!layout.rejects_unverified_spaces()) {
+    ids.insert(spaces.unverified_ids().begin(), spaces.unverified_ids().end());
+  }
+  return {ids.begin(), ids.end()};
 }
 
 }  // namespace flashvec

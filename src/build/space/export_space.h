@@ -4,11 +4,12 @@
 // from the check-space stage, so the pin task after the merge tests the rows of the export itself.
 // If they are in another space, it pins the export again, and the merge is repeated.
 //
-// If the assumed space has only builds without a version, its upserts are all that shows its model.
-// The build then keeps the space only if they resemble the rows of the export.
+// Of an earlier build without a version, the upserts are all that shows its model. The build joins
+// the spaces of such builds only if each of those calls resembles the rows of the export.
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -21,15 +22,28 @@ namespace flashvec {
 inline constexpr uint32_t kRetainedSampleKey = 0;
 inline constexpr uint32_t kHiddenSampleKey = 1;
 
-// Whether the build assumes a space that an earlier build from files began. Only a named model tag
-// accepts upserts while it has no version.
+// Whether the build assumes or may join a space that an earlier build from files began.
 inline bool ComparesExportSpace(const pb::BuildSpec& spec) {
-  return !spec.has_base_manifest() && spec.assumed_space_id() != spec.version() &&
-         (spec.has_space_manifest() || !spec.model_tag().empty());
+  return spec.has_space_manifest() || !spec.joinable_spaces().unverified_ids().empty();
 }
 
-// For either pin task. The first returns the assumed value for the export, which is its `snapshot`.
-// Fails as the check-space stage would.
-absl::StatusOr<uint64_t> ChooseSpaceId(const TaskContext& context, const pb::Snapshot& snapshot);
+// The fields of pb::BuildLayout.
+struct SpaceChoice {
+  bool operator==(const SpaceChoice&) const = default;
+
+  uint64_t space_id = 0;
+  bool rejects_unverified_spaces = false;
+};
+
+inline SpaceChoice GetSpaceChoice(const pb::BuildLayout& layout) {
+  return {layout.space_id(), layout.rejects_unverified_spaces()};
+}
+
+// For either pin task. The first returns the assumed values for the export, which is its
+// `snapshot`. Fails as the check-space stage would.
+absl::StatusOr<SpaceChoice> ChooseSpace(const TaskContext& context, const pb::Snapshot& snapshot);
+
+// Returns VersionManifest.joined_space_ids.
+std::vector<uint64_t> ListJoinedSpaceIds(const pb::BuildSpec& spec, const pb::BuildLayout& layout);
 
 }  // namespace flashvec

@@ -1,4 +1,5 @@
 #include "build/stages/draft_manifest.h"
+#include "build/space/export_space.h"
 
 #include <algorithm>
 #include <array>
@@ -174,13 +175,17 @@ absl::Status SetRowSample(BuildHistory& history, pb::VersionManifest& manifest) 
   *manifest.mutable_row_sample() = reader.GetObjectRef(row_sample);
   manifest.set_space_version(space->summaries[0].space_version());
   if (!history.spec().has_rebuilt_manifest()) {
-    manifest.set_space_id(space->summaries[0].layout().space_id());
+    const pb::BuildLayout& layout = space->summaries[0].layout();
+    manifest.set_space_id(layout.space_id());
+    const std::vector<uint64_t> joined_ids = ListJoinedSpaceIds(history.spec(), layout);
+    manifest.mutable_joined_space_ids()->Assign(joined_ids.begin(), joined_ids.end());
     manifest.set_export_revision(history.spec().input_revision());
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const auto base,
                    ReadManifest(history.store(), history.spec().rebuilt_manifest()));
   manifest.set_space_id(base.space_id());
+  *manifest.mutable_joined_space_ids() = base.joined_space_ids();
   manifest.set_export_revision(base.has_export_revision() ? base.export_revision()
                                                           : base.base_revision());
   return absl::OkStatus();

@@ -68,7 +68,7 @@ absl::Status WriteLiveRows(const VectorBatch& rows, uint32_t bucket, ShuffleWrit
   return absl::OkStatus();
 }
 
-// Adds those of the input's `rows` that ChooseSpaceId compares.
+// Adds those of the input's `rows` that ChooseSpace compares.
 absl::Status SampleExportRows(const TaskContext& context, const VectorBatch& rows,
                               const WriteOverlay& overlay, ShuffleWriter& sample) {
   if (!ComparesExportSpace(context.spec())) return absl::OkStatus();

@@ -9,6 +9,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/space/export_space.h"
 #include "build/space/space_change.h"
 #include "build/stages/attribute_types.h"
 #include "build/stages/merge_writes.h"
@@ -85,6 +86,7 @@ absl::StatusOr<WriteSchema> ReadWriteSchema(const TaskContext& context) {
   }
   WriteSchema schema{spec.model_tag(), spec.metric(), context.layout().dimension()};
   schema.space_id = context.layout().space_id();
+  schema.joined_space_ids = ListJoinedSpaceIds(spec, context.layout());
   for (const std::string& name : spec.input_options().attribute_columns()) {
     schema.attributes.push_back({name});
   }

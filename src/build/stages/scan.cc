@@ -197,13 +197,14 @@ absl::Status RunPinTask(TaskContext& context) {
   pb::BuildLayout& layout = *context.summary().mutable_layout();
   bool pins_merged_rows = context.input().has_snapshot();
   ASSIGN_OR_RETURN(pb::Snapshot snapshot, PinRows(context, pins_merged_rows, layout));
-  ASSIGN_OR_RETURN(const uint64_t space_id, ChooseSpaceId(context, snapshot));
-  if (pins_merged_rows && space_id != context.layout().space_id()) {
+  ASSIGN_OR_RETURN(const SpaceChoice space, ChooseSpace(context, snapshot));
+  if (pins_merged_rows && space != GetSpaceChoice(context.layout())) {
     pins_merged_rows = false;
     layout.Clear();
     ASSIGN_OR_RETURN(snapshot, PinRows(context, pins_merged_rows, layout));
   }
-  layout.set_space_id(space_id);
+  layout.set_space_id(space.space_id);
+  layout.set_rejects_unverified_spaces(space.rejects_unverified_spaces);
   RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SNAPSHOT, 0, snapshot));
   // Only the input of a merge can be empty, and a layout cannot.
   snapshot.set_vector_count(std::max<uint64_t>(snapshot.vector_count(), 1));

@@ -387,11 +387,14 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
 
   pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);
+  AssumedSpace space;
   if (!record.has_base_manifest()) {
     log_entry.set_model_tag(request.model_tag());
     log_entry.set_metric(request.metric());
-    const AssumedSpace space = ChooseAssumedSpace(index, request.model_tag(), replaced_version);
-    log_entry.set_space_id(space.space_id);
+    space = ChooseAssumedSpace(index, request.model_tag(), replaced_version);
+    log_entry.set_space_id(space.joinable_spaces.has_provisional_id() ? kNewSpaceId
+                                                                      : space.space_id);
+    *record.mutable_joinable_spaces() = space.joinable_spaces;
     if (space.version != 0) {
       *record.mutable_space_manifest() = GetManifestRef(index.versions().at(space.version));
     }
@@ -412,7 +415,7 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
                    fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry,
                                           index.last_dropped_version()));
   SetVersion(version, log_entry.object_prefix_id(), record);
-  record.set_assumed_space_id(log_entry.space_id() == kNewSpaceId ? version : log_entry.space_id());
+  record.set_assumed_space_id(space.space_id == kNewSpaceId ? version : space.space_id);
   if (CountLiveQueries(live_queries) > 0) {
     ASSIGN_OR_RETURN(*record.mutable_live_queries(),
                      WriteObject(context_.store, record.object_prefix() + "/live-queries",

@@ -74,6 +74,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   if (record.has_served_manifest()) *spec.mutable_served_manifest() = record.served_manifest();
   spec.set_assumed_space_id(record.assumed_space_id());
   if (record.has_space_manifest()) *spec.mutable_space_manifest() = record.space_manifest();
+  if (record.has_joinable_spaces()) *spec.mutable_joinable_spaces() = record.joinable_spaces();
   spec.set_requires_served_space(record.requires_served_space());
   spec.set_requires_served_schema(record.requires_served_schema());
   spec.set_inherits_embedding_column(record.inherits_embedding_column());

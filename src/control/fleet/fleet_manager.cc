@@ -17,6 +17,7 @@
 #include "control/fleet/cluster_status.h"
 #include "control/fleet/denylist_updater.h"
 #include "control/fleet/drive_quota.h"
+#include "control/fleet/guarded_switch.h"
 #include "control/fleet/missing_upserts.h"
 #include "control/fleet/node_admin.h"
 #include "control/fleet/publication.h"
@@ -41,6 +42,10 @@ v1::PublishRequest ResolveVersion(const pb::IndexRecord& index, v1::PublishReque
   return request;
 }
 
+bool IsSwitch(const v1::PublishRequest& request) {
+  return request.mode() != v1::PUBLISH_MODE_LOAD && request.mode() != v1::PUBLISH_MODE_UNLOAD;
+}
+
 class EtcdFleetManager final : public FleetManager {
  public:
   EtcdFleetManager(const FleetOptions& options, EtcdClient& etcd, LeaderFence fence,
@@ -54,6 +59,8 @@ class EtcdFleetManager final : public FleetManager {
   void Stop() override { editor_.Stop(); }
 
   CatalogLeader& GetCatalogLeader() override { return leader_; }
+
+  std::shared_ptr<CommitMutexes> GetCommitMutexes() override { return commit_mutexes_; }
 
   absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
                                           pb::BuildLogEntry build,
@@ -192,15 +199,22 @@ class EtcdFleetManager final : public FleetManager {
     const auto version = index->versions().find(request.version());
     PublicationChecks checks = {request.allow_shrink(), request.allow_space_change(),
                                 VersionComparison()};
-    if (version != index->versions().end() && !version->second.was_publication_requested() &&
-        !IsDerivedVersion(version->second)) {
+    GuardedSwitch guarded_switch = CreateGuardedSwitch();
+    const bool is_checked = version != index->versions().end() &&
+                            !version->second.was_publication_requested() &&
+                            !IsDerivedVersion(version->second);
+    if (is_checked) {
       ASSIGN_OR_RETURN(checks.comparison,
-                       CompareWithReplacedVersion(store_, *index, ResolveVersion(*index, request)));
+                       CheckPublication(*index, ResolveVersion(*index, request), guarded_switch));
     }
-    const auto edit = [&](pb::IndexRecord& record) {
-      return RequestAutomaticPublication(record, request.version(), checks);
+    const auto edit = [&](pb::IndexRecord& record) -> absl::Status {
+      RETURN_IF_ERROR(RequestAutomaticPublication(record, request.version(), checks));
+      if (is_checked) guarded_switch.SetGuard(record, FollowCompactions(record, request.version()));
+      return absl::OkStatus();
     };
-    ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(request.index(), edit));
+    ASSIGN_OR_RETURN(const IndexEntry entry, guarded_switch.CommitEdit([&] {
+      return editor_.EditIndex(request.index(), edit);
+    }));
     return FinishPublication(*entry, ResolveVersion(*entry, request), stop_token).status();
   }
 
@@ -311,13 +325,20 @@ class EtcdFleetManager final : public FleetManager {
       request.set_allow_shrink(true);
     }
     const auto request_publication = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
+      GuardedSwitch guarded_switch = CreateGuardedSwitch();
       ASSIGN_OR_RETURN(
           const VersionComparison comparison,
-          CompareWithReplacedVersion(store_, *catalog.indexes.at(request.index()), request));
-      return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
+          CheckPublication(*catalog.indexes.at(request.index()), request, guarded_switch));
+      const auto edit = [&](pb::IndexRecord& record) -> absl::Status {
         if (is_compaction_damaged) MarkVersionAsDamaged(record, compaction, request.version());
-        return RequestPublication(record, request, comparison);
-      });
+        RETURN_IF_ERROR(RequestPublication(record, request, comparison));
+        if (IsSwitch(request)) {
+          guarded_switch.SetGuard(record, FollowCompactions(record, request.version()));
+        }
+        return absl::OkStatus();
+      };
+      return guarded_switch.CommitEdit(
+          [&] { return editor_.EditIndexOnce(request.index(), key, edit); });
     };
     ASSIGN_OR_RETURN(const IndexEntry entry,
                      CommitRequest(request.index(), key, request_publication));
@@ -329,10 +350,15 @@ class EtcdFleetManager final : public FleetManager {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
     const RequestKey key(request);
     const auto roll_back = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
-      if (!request.allow_missing_upserts()) RETURN_IF_ERROR(CheckRollback(request, catalog));
-      return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
-        return RollBackVersion(record, request.model_tag(), catalog);
-      });
+      GuardedSwitch guarded_switch = CreateGuardedSwitch();
+      ASSIGN_OR_RETURN(const uint64_t version, CheckRollback(request, catalog, guarded_switch));
+      const auto edit = [&](pb::IndexRecord& record) -> absl::Status {
+        RETURN_IF_ERROR(RollBackVersion(record, request.model_tag(), catalog));
+        guarded_switch.SetGuard(record, FollowCompactions(record, version));
+        return absl::OkStatus();
+      };
+      return guarded_switch.CommitEdit(
+          [&] { return editor_.EditIndexOnce(request.index(), key, edit); });
     };
     ASSIGN_OR_RETURN(const IndexEntry entry, CommitRequest(request.index(), key, roll_back));
     return AcknowledgeIndex(*entry);
@@ -433,37 +459,52 @@ class EtcdFleetManager final : public FleetManager {
   }
 
  private:
-  // Reads the store only if the two versions of a written index may have other vectors or
-  // attributes.
-  absl::Status CheckRollback(const v1::RollbackRequest& request, const Catalog& catalog) {
+  GuardedSwitch CreateGuardedSwitch() { return {store_, store_calls_, editor_, *commit_mutexes_}; }
+
+  absl::StatusOr<VersionComparison> CheckPublication(const pb::IndexRecord& index,
+                                                     const v1::PublishRequest& request,
+                                                     GuardedSwitch& guarded_switch) {
+    const auto guard = CreateWriteGuard(index, request.version(), /*is_rollback=*/false);
+    if (guard && IsSwitch(request) && !request.allow_missing_upserts()) {
+      RETURN_IF_ERROR(guarded_switch.BeginCheck(index, *guard));
+    }
+    ASSIGN_OR_RETURN(VersionComparison comparison,
+                     CompareWithReplacedVersion(store_, index, request));
+    if (!comparison.refusal.ok()) guarded_switch.CancelCheck();
+    return comparison;
+  }
+
+  // Returns the version that the rollback would serve, or 0. Reads the store only if the two
+  // versions of a written index may have other vectors or attributes.
+  absl::StatusOr<uint64_t> CheckRollback(const v1::RollbackRequest& request, const Catalog& catalog,
+                                         GuardedSwitch& guarded_switch) {
     ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
     pb::IndexRecord result = *index;
     // The edit reports an error, unless a concurrent attempt of the request has caused it.
-    if (!index->has_writes() || !RollBackVersion(result, request.model_tag(), catalog).ok()) {
-      return absl::OkStatus();
-    }
+    if (!RollBackVersion(result, request.model_tag(), catalog).ok()) return 0;
     for (const auto& [model_tag, tag] : index->tags()) {
       const uint64_t served_version = tag.current_version();
       const uint64_t version = FindCurrentVersion(result, model_tag);
-      if (version == served_version ||
-          HasUpsertsOf(index->versions().at(version), index->versions().at(served_version))) {
-        continue;
+      if (version == served_version) continue;
+      const auto guard = CreateWriteGuard(*index, version, /*is_rollback=*/true);
+      if (!guard || request.allow_missing_upserts()) return version;
+      absl::Status status = guarded_switch.BeginCheck(*index, *guard);
+      if (status.ok() && index->has_writes()) {
+        status = store_calls_.CallWithTimeout(
+            kUpsertCountTimeout, [this, record = *index, version, served_version] {
+              return CheckRollbackHasUpserts(store_, record, version, served_version);
+            });
       }
-      const absl::Status status = store_calls_.CallWithTimeout(
-          kUpsertCountTimeout, [this, record = *index, version, served_version] {
-            return CheckRollbackHasUpserts(store_, record, version, served_version);
-          });
-      if (status.ok()) continue;
+      if (status.ok()) return version;
       return absl::FailedPreconditionError(absl::StrFormat(
-          "version %d cannot hold all upserts of the served version %d, which has another "
-          "embedding "
-          "space or metric, or lacks one of its attributes%s: %s; nothing was changed. Pass "
-          "--allow-missing-upserts, and then upsert those rows again",
+          "version %d cannot hold all writes of the served version %d, which has another embedding "
+          "space, metric or attribute type, or lacks one of its attributes%s: %s; nothing was "
+          "changed. Pass --allow-missing-upserts, and then write those rows again",
           version, served_version,
           absl::IsFailedPrecondition(status) ? "" : ", and they cannot be counted",
           status.message()));
     }
-    return absl::OkStatus();
+    return 0;
   }
 
   // The version that a missing one has replaced needs its writes in order to be served again.
@@ -562,6 +603,7 @@ class EtcdFleetManager final : public FleetManager {
   std::mutex report_mutex_;
   WriteReport write_report_;
   std::vector<std::string> recall_warnings_;
+  const std::shared_ptr<CommitMutexes> commit_mutexes_ = std::make_shared<CommitMutexes>();
   BackgroundCalls store_calls_;
 };
 

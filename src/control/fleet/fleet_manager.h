@@ -27,6 +27,7 @@
 namespace flashvec {
 
 class CatalogLeader;
+class CommitMutexes;
 
 // The version whose drift a new version corrects, if any; see pb::VersionRecord. Its automatic
 // publication can replace only that version, and leaves the rollback version in place.
@@ -77,6 +78,7 @@ class FleetManager {
 
   // For the write logs, which keep their own fields of the catalog.
   virtual CatalogLeader& GetCatalogLeader() = 0;
+  virtual std::shared_ptr<CommitMutexes> GetCommitMutexes() = 0;
 
   // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
   // if `index` fails ValidateName, and RESOURCE_EXHAUSTED if its record has no capacity for a

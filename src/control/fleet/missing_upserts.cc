@@ -14,12 +14,14 @@
 #include "build/space/space_change.h"
 #include "catalog/records.h"
 #include "control/fleet/publication.h"
-#include "index/attributes/attribute_dictionary.h"
+#include "index/attributes/attribute_tuple.h"
 #include "storage/objects/version_files.h"
 #include "util/clock.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
+#include "writelog/pending_schemas.h"
+#include "writelog/write_guard.h"
 #include "writelog/write_record.h"
 
 namespace flashvec {
@@ -94,7 +96,10 @@ class MissingRowFinder {
         }
       }
     }
-    if ((set_mask & scope_.unvalidated_mask) != 0) AddInvalidValues(record);
+    VisitInvalidValues(record, scope_.schema, scope_.unvalidated_mask,
+                       [&](uint64_t id, size_t column) {
+                         if (IsInPart(id)) missing_masks_[id] |= 1U << column;
+                       });
   }
 
   bool IsFull() const {
@@ -124,25 +129,6 @@ class MissingRowFinder {
   static constexpr uint32_t kVectorBit = 1U << kMaxAttributeColumnCount;
 
   bool IsInPart(uint64_t id) const { return MixBits(id) % part_count_ == part_; }
-
-  // Adds the values that the version reads as null because of their type.
-  void AddInvalidValues(const pb::WriteRecord& record) {
-    const auto& attributes = scope_.schema.attributes;
-    // For each attribute of `record`. kNull accepts every value.
-    std::vector<std::pair<KeyType, uint32_t>> types_and_bits;
-    for (const std::string& name : record.attribute_names()) {
-      const auto attribute = std::ranges::find(attributes, name, &WriteSchema::Attribute::name);
-      const uint32_t bit = scope_.unvalidated_mask & (1U << (attribute - attributes.begin()));
-      types_and_bits.emplace_back(bit != 0 ? ParseTypeName(attribute->type_name) : KeyType::kNull,
-                                  bit);
-    }
-    std::string_view keys = record.attribute_tuples();
-    for (const uint64_t id : record.ids()) {
-      for (const auto& [type, bit] : types_and_bits) {
-        if (!ProjectKey(ConsumeKey(keys), type) && IsInPart(id)) missing_masks_[id] |= bit;
-      }
-    }
-  }
 
   void ExpectVector(uint64_t id, const std::string& model_tag) {
     // An upsert of the version's own space then clears it.
@@ -227,6 +213,7 @@ absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::s
 bool HasVectorsOf(const pb::VersionRecord& record, const pb::VersionRecord& served) {
   // A zero vector has no cosine.
   return SharesUpserts(record, served) &&
+         std::ranges::includes(record.joined_space_ids(), served.joined_space_ids()) &&
          (record.summary().metric() != kCosine || served.summary().metric() == kCosine);
 }
 
@@ -235,6 +222,34 @@ bool AddsAttribute(const pb::VersionRecord& record, const pb::VersionRecord& ser
     return std::ranges::count(served.summary().attributes(), attribute.name(),
                               &v1::AttributeSchema::name) == 0;
   });
+}
+
+// Whether every upsert that reaches `served` can set the vector and all attributes of `record`.
+bool HasUpsertsOf(const pb::VersionRecord& record, const pb::VersionRecord& served) {
+  return HasVectorsOf(record, served) && !AddsAttribute(record, served);
+}
+
+// Returns the mask of the attributes of `schema` that `served` has with another type.
+uint32_t FindRetypedAttributes(const WriteSchema& schema, const pb::VersionRecord& served) {
+  uint32_t mask = 0;
+  for (const auto& other : served.summary().attributes()) {
+    const auto attribute =
+        std::ranges::find(schema.attributes, other.name(), &WriteSchema::Attribute::name);
+    if (attribute != schema.attributes.end() && !attribute->type_name.empty() &&
+        attribute->type_name != other.type()) {
+      mask |= 1U << (attribute - schema.attributes.begin());
+    }
+  }
+  return mask;
+}
+
+// Whether `served_version` was published without a comparison, although `version` gets its upserts.
+// No build has separated the two if they are from release 0.5.0, or from concurrent first builds.
+bool MayMixSpaces(const pb::IndexRecord& index, uint64_t version, uint64_t served_version) {
+  const pb::VersionRecord& served = index.versions().at(served_version);
+  return SharesUpserts(index.versions().at(version), served) &&
+         served.same_space_build_version() == 0 &&
+         !HaveSameKnownSpace(index, version, served_version);
 }
 
 bool WasServed(const pb::IndexRecord& index, const std::string& model_tag, uint64_t version) {
@@ -342,6 +357,14 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
   ASSIGN_OR_RETURN(const std::string rows,
                    DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids()));
   if (rows.empty()) return "";
+  const PendingSchemas pending_schemas = ListPendingSchemas(index);
+  if (const auto pending = pending_schemas.find(model_tag);
+      served == nullptr && pending != pending_schemas.end() &&
+      !scope.schema.ContainsSpace(pending->second.space_id)) {
+    return rows +
+           ", and the upserts of its tag go to a later build, which may have another model; build "
+           "a newer export with its --as-of-revision";
+  }
   return rows +
          ": only for another model, as a zero vector under cosine, or without a valid value for an "
          "attribute that it adds; write them for it, build a newer export with its "
@@ -351,28 +374,65 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
 // Returns the problem, or an empty string.
 absl::StatusOr<std::string> DescribeRolledBackUpserts(ObjectStore& store,
                                                       const pb::IndexRecord& index,
-                                                      const pb::VersionRecord& record,
-                                                      const pb::VersionRecord& served) {
+                                                      uint64_t version, uint64_t served_version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  const pb::VersionRecord& served = index.versions().at(served_version);
+  std::string space_change;
+  if (MayMixSpaces(index, version, served_version)) {
+    ASSIGN_OR_RETURN(space_change, FindSpaceChange(store, served, record));
+  }
+  const uint32_t retyped_mask = FindRetypedAttributes(GetWriteSchema(record), served);
+  if (space_change.empty() && retyped_mask == 0 && HasUpsertsOf(record, served)) return "";
   ASSIGN_OR_RETURN(const uint64_t revision, ReadExportRevision(store, served));
   if (revision < index.trimmed_revision()) return DescribeTrimmedWrites(revision);
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
   Scope scope = CreateScope(index, record, manifest, HasVectorsOf(record, served));
   scope.revision = std::max(scope.revision, revision);
+  scope.unvalidated_mask |= retyped_mask;
   scope.pairing_timeout = Duration::zero();
-  return DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids());
+  if (!space_change.empty()) {
+    // No upsert then counts as one for the version.
+    scope.schema.space_id = kNewSpaceId;
+    scope.vector_revision = revision;
+  }
+  ASSIGN_OR_RETURN(std::string rows,
+                   DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids()));
+  if (rows.empty() || space_change.empty()) return rows;
+  return rows + ", and has the served model's vectors for them";
 }
 
 }  // namespace
 
-bool HasUpsertsOf(const pb::VersionRecord& record, const pb::VersionRecord& served) {
-  return HasVectorsOf(record, served) && !AddsAttribute(record, served);
+absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionRecord& served,
+                                            const pb::VersionRecord& candidate) {
+  ASSIGN_OR_RETURN(const auto served_manifest, ReadManifest(store, GetManifestRef(served)));
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(candidate)));
+  return FindSpaceChange(store, served_manifest, manifest);
+}
+
+std::optional<pb::WriteGuard> CreateWriteGuard(const pb::IndexRecord& index, uint64_t version,
+                                               bool is_rollback) {
+  if (!index.versions().contains(version) || !ServesAnyTag(index)) return std::nullopt;
+  const pb::VersionRecord& record = index.versions().at(version);
+  const WriteSchema schema = GetWriteSchema(record);
+  uint32_t retyped_mask = 0;
+  if (const uint64_t served_version = FindCurrentVersion(index, schema.model_tag)) {
+    const pb::VersionRecord& served = index.versions().at(served_version);
+    // A publication needs --allow-schema-change for that.
+    if (is_rollback) retyped_mask = FindRetypedAttributes(schema, served);
+    const bool may_mix_spaces = is_rollback && MayMixSpaces(index, version, served_version);
+    if (retyped_mask == 0 && !may_mix_spaces && HasUpsertsOf(record, served)) return std::nullopt;
+  }
+  pb::WriteGuard guard;
+  guard.set_version(version);
+  guard.set_attribute_mask(FindUnvalidatedAttributes(index, schema) | retyped_mask);
+  return guard;
 }
 
 absl::Status CheckRollbackHasUpserts(ObjectStore& store, const pb::IndexRecord& index,
                                      uint64_t version, uint64_t served_version) {
   ASSIGN_OR_RETURN(const std::string problem,
-                   DescribeRolledBackUpserts(store, index, index.versions().at(version),
-                                             index.versions().at(served_version)));
+                   DescribeRolledBackUpserts(store, index, version, served_version));
   if (problem.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat("version %d %s", version, problem));
 }

@@ -4,6 +4,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 #include <absl/status/statusor.h>
 
@@ -12,15 +14,21 @@
 
 namespace flashvec {
 
-// Whether every upsert that reaches one of two versions also reaches the other.
+// Whether the upserts for either of two versions also reach the other.
 inline bool SharesUpserts(const pb::VersionRecord& left, const pb::VersionRecord& right) {
   return left.summary().model_tag() == right.summary().model_tag() &&
          left.summary().dimension() == right.summary().dimension() &&
          left.space_id() == right.space_id();
 }
 
-// Whether every upsert that reaches `served` can set the vector and all attributes of `record`.
-bool HasUpsertsOf(const pb::VersionRecord& record, const pb::VersionRecord& served);
+// Returns the evidence that two versions are in different embedding spaces, or an empty string.
+absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionRecord& served,
+                                            const pb::VersionRecord& candidate);
+
+// Returns nothing if `version` can hold every write that `index` accepts, so that a publication or
+// rollback need not read the log.
+std::optional<pb::WriteGuard> CreateWriteGuard(const pb::IndexRecord& index, uint64_t version,
+                                               bool is_rollback);
 
 // Sets `refusal` if `version` lacks such rows, or if the log can no longer show that it has them.
 // Reads the log only if `version` has a new tag, space or attribute, or begins to use cosine. Waits
@@ -29,7 +37,7 @@ absl::Status CheckMissingUpserts(ObjectStore& store, const pb::IndexRecord& inde
                                  absl::Status& refusal);
 
 // Returns FAILED_PRECONDITION if `version` lacks, or may lack, vectors or attribute values of the
-// rows that were upserted since the export of `served_version`, which has the same tag. Does not
+// rows that were written since the export of `served_version`, which has the same tag. Does not
 // wait.
 absl::Status CheckRollbackHasUpserts(ObjectStore& store, const pb::IndexRecord& index,
                                      uint64_t version, uint64_t served_version);

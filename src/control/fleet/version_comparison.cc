@@ -18,13 +18,6 @@
 namespace flashvec {
 namespace {
 
-absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionRecord& served,
-                                            const pb::VersionRecord& candidate) {
-  ASSIGN_OR_RETURN(const auto served_manifest, ReadManifest(store, GetManifestRef(served)));
-  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(candidate)));
-  return flashvec::FindSpaceChange(store, served_manifest, manifest);
-}
-
 absl::Status CompareSpaces(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
                            VersionComparison& comparison) {
   const uint64_t served_version = comparison.replaced_version;
@@ -60,7 +53,8 @@ absl::Status CheckUpsertsAreSeparate(ObjectStore& store, const pb::IndexRecord& 
   RETURN_IF_ERROR(difference.status());
   const uint64_t row_count =
       std::min(served.summary().vector_count(), candidate.summary().vector_count());
-  if (difference->empty() && row_count >= kMinDistributionRowCount) return absl::OkStatus();
+  comparison.has_same_space = difference->empty() && row_count >= kMinDistributionRowCount;
+  if (comparison.has_same_space) return absl::OkStatus();
   comparison.refusal = absl::FailedPreconditionError(
       absl::StrCat("version ", version, " receives the upserts of the served version ",
                    served_version, ", but may be in another embedding space: ",

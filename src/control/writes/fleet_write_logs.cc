@@ -119,7 +119,7 @@ FleetWriteLogs::FleetWriteLogs(EtcdClient& etcd, ObjectStore& store,
                                const std::shared_ptr<FleetManager>& fleet)
     : store_(store),
       catalog_(std::make_shared<FleetLogCatalog>(etcd, fleet)),
-      leader_(std::make_shared<LogLeader>(store, catalog_)) {}
+      leader_(std::make_shared<LogLeader>(store, catalog_, fleet->GetCommitMutexes())) {}
 
 absl::StatusOr<std::shared_ptr<const pb::IndexRecord>> FleetWriteLogs::GetIndexRecord(
     std::string_view index) {
