@@ -1,7 +1,11 @@
 """Every kind of read is answered during one fault, as the manual's outage table states."""
 
+import contextlib
+
 import numpy as np
 
+import flashvec
+from harness import wait_until
 from harness.exports import build_export
 
 
@@ -23,3 +27,37 @@ def test_search_by_id_needs_no_store(start_cluster):
     assert len(client.search("items", vectors[7], 10, timeout=60).ids) == 10
     assert len(client.search("items", k=10, query_id=7, timeout=60).ids) == 10
     assert client.get("items", [7], timeout=60).found.all()
+
+
+def test_lost_shard_of_an_index_with_many_upserts_fails_only_its_own_queries(start_cluster):
+    settings = {"controller.auto_compaction": False, "node.lease_ttl_s": 2}
+    cluster = start_cluster(nodes=6, workers=2, settings=settings)
+    vectors = draw_mixture(20_000 + 17_000, 16)
+    options = {"shards": 3, "shard_overlap": 1, "k_range": "10:10", "max_excluded_ids": 0}
+    build_export(cluster, "items", np.arange(20_000), vectors[:20_000], **options)
+    client = cluster.connect()
+    for ids in np.split(np.arange(20_000, len(vectors)), 2):
+        client.upsert("items", ids, vectors[ids], timeout=60)
+    lost_shard, intact_shard, _ = cluster.get_versions_by_state("items")["serving"]["shards"]
+    client = cluster.connect(intact_shard["assigned_nodes"][0])
+
+    def search_rows():
+        """Returns the answered queries, each of which is a row that only one shard holds."""
+        answers = {}
+        for row in range(len(vectors) - 64, len(vectors)):
+            with contextlib.suppress(flashvec.UnavailableError):
+                result = client.search("items", vectors[row], 10, min_revision=2, timeout=60)
+                answers[row] = result.ids.tolist()
+        return answers
+
+    expected_answers = search_rows()
+    assert len(expected_answers) == 64
+    for name in lost_shard["assigned_nodes"]:
+        cluster.kill(name)
+    wait_until(search_rows)
+    answers = search_rows()
+    assert answers and answers.items() <= expected_answers.items()
+    # Built and upserted rows of every shard.
+    assert client.get(
+        "items", np.r_[:100, len(vectors) - 100 : len(vectors)], timeout=60
+    ).found.all()

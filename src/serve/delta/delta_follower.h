@@ -27,8 +27,11 @@ struct DeltaAssignment {
   bool is_serving = false;
   // One of `local_shards` is not ready on any node.
   bool lacks_replica = false;
-  // All nodes of some shard are down.
-  bool has_unavailable_shard = false;
+  // Every query needs the upserted rows of all shards. So every node loads those of a shard whose
+  // nodes are all down, and keeps them while the shard has no ready replica. Both ascend, and the
+  // second includes the first.
+  std::vector<uint32_t> unavailable_shards;
+  std::vector<uint32_t> unready_shards;
   // See SubscriptionOptions.
   LeaseTime current_time = LeaseTime::min();
 };

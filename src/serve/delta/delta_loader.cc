@@ -23,6 +23,13 @@ uint64_t GetBytes(const std::shared_ptr<DeltaFollower>& follower) {
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
+std::vector<uint32_t> ListMissingShards(std::span<const uint32_t> shards,
+                                        const DeltaFollower& follower) {
+  std::vector<uint32_t> missing_shards;
+  std::ranges::set_difference(shards, follower.local_shards(), std::back_inserter(missing_shards));
+  return missing_shards;
+}
+
 }  // namespace
 
 DeltaLoader::DeltaLoader(LogFollower* log, uint64_t memory_limit_bytes,
@@ -86,25 +93,28 @@ void DeltaLoader::UpdateEntry(const DeltaAssignment& assignment, Entry& entry) {
   if (is_aborted(entry.active) || is_aborted(entry.pending)) RetireFollower(entry.pending);
   if (is_aborted(entry.active)) RetireFollower(entry.active);
   entry.versions.insert(assignment.manifest->version());
-  entry.is_required |=
-      assignment.is_serving && (entry.active == nullptr || assignment.lacks_replica);
 
   DeltaAssignment missing = assignment;
+  bool misses_local_shard = true;
   if (entry.active != nullptr) {
-    entry.active->RetainShards(assignment.local_shards);
-    missing.local_shards.clear();
-    std::ranges::set_difference(assignment.local_shards, entry.active->local_shards(),
-                                std::back_inserter(missing.local_shards));
+    std::vector<uint32_t> retained_shards;
+    std::ranges::set_union(assignment.local_shards, assignment.unready_shards,
+                           std::back_inserter(retained_shards));
+    entry.active->RetainShards(retained_shards);
+    missing.local_shards = ListMissingShards(assignment.local_shards, *entry.active);
+    misses_local_shard = !missing.local_shards.empty();
+    if (!misses_local_shard) {
+      missing.local_shards = ListMissingShards(assignment.unavailable_shards, *entry.active);
+    }
   }
-  entry.pending_row_share =
+  entry.is_required |= assignment.is_serving && misses_local_shard &&
+                       (entry.active == nullptr || assignment.lacks_replica);
+  const double row_share =
       static_cast<double>(missing.local_shards.size()) / assignment.manifest->shards_size();
+  if (std::exchange(entry.pending_row_share, row_share) > row_share) entry.stopped_bytes = 0;
   const bool is_complete = entry.active != nullptr && missing.local_shards.empty();
   if (is_complete || (entry.pending && entry.pending->local_shards() != missing.local_shards)) {
     RetireFollower(entry.pending);
-  }
-  // No node would count the upserted rows otherwise, and this one may have to take over the shard.
-  if (is_complete && assignment.local_shards.empty() && assignment.has_unavailable_shard) {
-    entry.pending_row_share = 1.0 / assignment.manifest->shards_size();
   }
   if (is_complete || entry.is_required) entry.stopped_bytes = 0;
   if (entry.stopped_bytes > 0) return;
@@ -128,6 +138,7 @@ void DeltaLoader::UpdateEntry(const DeltaAssignment& assignment, Entry& entry) {
     entry.active = std::move(entry.pending);
     entry.is_required = false;
     entry.pending_row_share = 0;
+    if (!assignment.unavailable_shards.empty()) on_change_();
   }
 }
 

@@ -226,6 +226,48 @@ TEST_F(ShardMoveTest, AShardThatDoesNotFitWaitsUnlessItLacksAReplica) {
   EXPECT_THAT(follower->local_shards(), testing::ElementsAre(0, 1));
 }
 
+TEST_F(ShardMoveTest, HoldsTheRowsOfAnUnavailableShardUntilItHasAReadyReplica) {
+  FakeLog log;
+  DeltaLoader loader(&log, 1000 * kBudgetBytes, [] {});
+  const auto follower = LoadShards(loader, log, {0});
+  DeltaAssignment assignment{
+      .manifest = &manifest_, .codec = &codec_, .local_shards = {0}, .unready_shards = {1}};
+  loader.AssignDeltas({&assignment, 1});
+  EXPECT_EQ(log.subscriptions.size(), 1U);
+
+  assignment.unavailable_shards = {1};
+  loader.AssignDeltas({&assignment, 1});
+  for (uint64_t revision = 8; revision <= 13; ++revision) {
+    ApplyMixedWrite(*log.subscriptions.at(1), revision);
+  }
+  assignment.unavailable_shards.clear();
+  loader.AssignDeltas({&assignment, 1});
+  EXPECT_THAT(follower->local_shards(), testing::ElementsAre(0, 1));
+
+  assignment.unready_shards.clear();
+  loader.AssignDeltas({&assignment, 1});
+  EXPECT_THAT(follower->local_shards(), testing::ElementsAre(0));
+}
+
+TEST_F(ShardMoveTest, TheRowsOfAnUnavailableShardStayWithinTheBudget) {
+  FakeLog log;
+  DeltaLoader loader(&log, expected_->GetMemoryBytes() * 4 / 5, [] {});
+  const auto follower = LoadShards(loader, log, {0});
+  const std::array assignments = {DeltaAssignment{.manifest = &manifest_,
+                                                  .codec = &codec_,
+                                                  .local_shards = {0},
+                                                  .is_serving = true,
+                                                  .lacks_replica = true,
+                                                  .unavailable_shards = {1},
+                                                  .unready_shards = {1}}};
+  for (uint64_t revision = 8; revision <= 13 && loader.AssignDeltas(assignments)[0].error.ok();
+       ++revision) {
+    ApplyMixedWrite(*log.subscriptions.at(1), revision);
+  }
+  EXPECT_EQ(loader.AssignDeltas(assignments)[0].follower, follower);
+  EXPECT_THAT(follower->local_shards(), testing::ElementsAre(0));
+}
+
 TEST_F(DeltaLoaderTest, ReservesTheWritesAfterTheBaseRevisionOfARunningCompaction) {
   AssignShards({0});
   log_.subscriptions.at(0)->has_caught_up = true;

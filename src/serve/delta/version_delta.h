@@ -4,7 +4,7 @@
 // chosen by its id, and only the replicas of that shard have its vector. The first rows of a
 // version with several shards are *common* instead: every node has them, so that a few writes do
 // not make each query ask all shards. So are the rows of a shard without lists, which has no
-// replica.
+// replica. See also DeltaAssignment::unavailable_shards.
 #pragma once
 
 #include <chrono>

@@ -4,6 +4,9 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
+#include "catalog/readiness.h"
 #include "catalog/records.h"
 
 namespace flashvec {
@@ -29,14 +32,21 @@ bool LacksReplica(const VersionData& version, const LoadedState& state) {
   });
 }
 
-bool HasUnavailableShard(const Catalog& catalog, const pb::IndexRecord& index,
-                         const VersionData& version) {
-  return std::ranges::any_of(version.shard_ids(), [&](uint64_t shard_id) {
-    const auto placement = index.placements().find(shard_id);
-    return placement != index.placements().end() &&
-           std::ranges::none_of(ListReplicaNodes(placement->second),
-                                [&](const std::string& id) { return catalog.IsNodeAvailable(id); });
-  });
+// The placed shards of which no node satisfies `has_replica`.
+std::vector<uint32_t> ListShardsWithoutReplica(
+    const pb::IndexRecord& index, const VersionData& version,
+    absl::FunctionRef<bool(const std::string& node_id, uint64_t shard_id)> has_replica) {
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < version.shard_ids().size(); ++shard) {
+    const auto placement = index.placements().find(version.shard_ids()[shard]);
+    if (placement != index.placements().end() &&
+        std::ranges::none_of(ListReplicaNodes(placement->second), [&](const std::string& id) {
+          return has_replica(id, placement->first);
+        })) {
+      shards.push_back(shard);
+    }
+  }
+  return shards;
 }
 
 // No write is acknowledged while any node's lease covers a view without `has_writes`.
@@ -50,6 +60,12 @@ LeaseTime FindLastTimeWithoutWrites(const ServingView& view, const std::string& 
 
 void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView& previous,
                   LoadedState& state) {
+  const auto is_available = [&](const std::string& node_id, uint64_t /*shard_id*/) {
+    return catalog.IsNodeAvailable(node_id);
+  };
+  const auto is_ready = [&](const std::string& node_id, uint64_t shard_id) {
+    return catalog.IsNodeAvailable(node_id) && IsItemReady(*catalog.FindNode(node_id), shard_id);
+  };
   std::vector<uint64_t> checksums;
   std::vector<DeltaAssignment> assignments;
   for (const auto& [checksum, entry] : state.versions) {
@@ -58,15 +74,17 @@ void AttachDeltas(DeltaLoader& loader, const Catalog& catalog, const ServingView
     const pb::IndexRecord* index = catalog.FindIndex(version.manifest().index());
     if (index == nullptr || !index->has_writes()) continue;
     checksums.push_back(checksum);
-    assignments.push_back({.manifest = &version.manifest(),
-                           .codec = &version.codec(),
-                           .first_shard_id = version.shard_ids().front(),
-                           .local_shards = ListLocalShards(version, state),
-                           .empty_shards = version.empty_shards(),
-                           .is_serving = IsCurrentVersion(*index, version.version()),
-                           .lacks_replica = LacksReplica(version, state),
-                           .has_unavailable_shard = HasUnavailableShard(catalog, *index, version),
-                           .current_time = FindLastTimeWithoutWrites(previous, index->name())});
+    assignments.push_back(
+        {.manifest = &version.manifest(),
+         .codec = &version.codec(),
+         .first_shard_id = version.shard_ids().front(),
+         .local_shards = ListLocalShards(version, state),
+         .empty_shards = version.empty_shards(),
+         .is_serving = IsCurrentVersion(*index, version.version()),
+         .lacks_replica = LacksReplica(version, state),
+         .unavailable_shards = ListShardsWithoutReplica(*index, version, is_available),
+         .unready_shards = ListShardsWithoutReplica(*index, version, is_ready),
+         .current_time = FindLastTimeWithoutWrites(previous, index->name())});
   }
   for (size_t i = 0; const auto& [follower, error] : loader.AssignDeltas(assignments)) {
     const DeltaAssignment& assignment = assignments[i];
