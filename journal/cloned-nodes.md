@@ -73,7 +73,28 @@ because the argument needs it: etcd may lose the record that named the clone wit
 
 The closest decision was the last two rows. If one of exactly three nodes does not return from a power failure, the rule
 refuses queries until `remove-node --force`. The exception would serve them, and lose a change only to a clone, an old etcd
-and a lagging store together. A fault may cost time but never a right answer, so the rule has no exception.
+and a lagging store together. A fault may cost time but never a right answer, so release 0.5.0 has no exception.
+
+## Serving on a majority
+
+The third bound needs a change that the store lacks and that only w nodes have. The leader no longer acknowledges such a change: it
+needs the store, or r + 1 nodes. Any majority then shares two members with those nodes, and one is no clone. So the store and any
+majority recover the catalog, whatever their boots. The same argument lets the store and a majority accept a term. The nodes then serve under the
+leader's grants, and changes stay refused by the first bound.
+
+| Option | One of three nodes lost in a power failure | One of three nodes and the store down | Old clone |
+| --- | --- | --- | --- |
+| The rule alone | No query | Changes work | Safe |
+| The exception at a start | Queries work | Changes work | Hides a change |
+| **The store or r + 1 nodes** | Queries work | A change is applied, with an unknown outcome | Safe unless the store is restored too |
+
+For an even n, r + 1 = w and nothing changes. The second row is the planted bug `kPresumeThatTheStoreHasAChange`, which `SimulateOldClone` finds and
+600 seeds of random clone faults do not.
+
+A leader of release 0.5.0 still acknowledges with w nodes, so the second row applies to its changes until the store has them.
+
+The first attempt let the simulated leader read the store before it wrote there. Together with the new rule, that masked three other planted bugs in
+all 600 seeds. The simulated leader now learns nothing from the store, and each planted bug includes the old rule of acknowledgement.
 
 ## Wrong guesses
 
@@ -101,7 +122,7 @@ the lease and the vote of any original. That takes about 6 s, during which comma
 
 | Members | 3 | 4 | 5 | 6 | 40 |
 | --- | --- | --- | --- | --- | --- |
-| Nodes that must return from a power failure, for queries | 3 | 3 | 4 | 4 | 21 |
+| Nodes that must return from a power failure, for queries | 2 | 3 | 3 | 4 | 21 |
 | The same for changes | 3 | 4 | 4 | 5 | 22 |
 
 With fewer, the error names the missing nodes. Start one, or check that it has stopped and run

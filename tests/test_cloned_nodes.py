@@ -101,7 +101,7 @@ def test_original_that_is_cut_off_with_a_peer_serves_no_denied_id(index, tmp_pat
     assert "node node1 is indistinguishable from a clone" in denial.stderr
 
 
-def test_power_failure_needs_an_operator_only_if_one_of_three_nodes_stays_down(index):
+def test_two_of_three_nodes_serve_after_a_power_failure_and_vote_once_forced(index):
     cluster = index.cluster
     process_names = ["etcd0", "controller0", "node0", "node1", "node2"]
     for name in process_names:
@@ -113,7 +113,11 @@ def test_power_failure_needs_an_operator_only_if_one_of_three_nodes_stays_down(i
     for name in process_names:
         cluster.kill(name)
     start_in_new_boot(cluster, process_names[:-1])
-    wait_until(lambda: "remove-node NODE --force" in cluster.read_log("controller0"))
+    wait_until(lambda: cluster.run("status", check=False).returncode == 0)
+    for name in ("node0", "node1"):
+        wait_until_ready(index, name, name)
+        index.check_queries(name)
+    assert "remove-node NODE --force" in cluster.run_failing("deny", index.name, 1)
     cluster.run("remove-node", "node2", force=True)
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
 

@@ -67,17 +67,23 @@ TEST(CatalogSimulationTest, NodesServeWithoutEtcdControllersAndStoreAlsoIfOneThe
   }
 }
 
-TEST(CatalogSimulationTest, ChangesNeedNeitherTheStoreNorAMinorityOfTheNodes) {
+TEST(CatalogSimulationTest, ChangesNeedAMajorityAndEitherTheStoreOrOneNodeBeyondAReadQuorum) {
   for (int node_count = 3; node_count <= 6; ++node_count) {
-    CatalogSimulation simulation(node_count, 0);
-    simulation.Isolate(CatalogSimulation::kStore);
-    const int minority_count = (node_count - 1) / 2;
-    for (int index = 0; index < minority_count; ++index) {
-      simulation.Isolate("n" + std::to_string(index));
+    for (int running_count = node_count / 2 + 1; running_count <= node_count; ++running_count) {
+      for (const bool has_store : {false, true}) {
+        SCOPED_TRACE(testing::Message()
+                     << running_count << " of " << node_count << " nodes, store " << has_store);
+        CatalogSimulation simulation(node_count, 0);
+        if (!has_store) simulation.Isolate(CatalogSimulation::kStore);
+        for (int index = 0; index < node_count - running_count; ++index) {
+          simulation.Isolate(GetNodeName(index));
+        }
+        EXPECT_EQ(AcknowledgesChange(simulation, seconds(10)),
+                  has_store || running_count > (node_count + 1) / 2);
+        EXPECT_THAT(simulation.ListServingNodes(), SizeIs(running_count));
+        EXPECT_OK(simulation.violation());
+      }
     }
-    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(10)));
-    EXPECT_THAT(simulation.ListServingNodes(), SizeIs(node_count - minority_count));
-    EXPECT_OK(simulation.violation());
   }
 }
 
@@ -202,29 +208,42 @@ TEST(CatalogSimulationTest, KnownIssueAnIsolatedOriginalServesStaleDataInACluste
   }
 }
 
+// `holder_count` nodes apply changes without the store. etcd then returns to a snapshot, and an old
+// clone of n0 forms a majority with the last nodes. Returns the violation, if any.
+absl::Status SimulateOldClone(int node_count, int holder_count, PlantedBug bug) {
+  SCOPED_TRACE(testing::Message() << holder_count << " of " << node_count << " nodes");
+  CatalogSimulation simulation(node_count, 0, bug);
+  simulation.EnableCloneFaults();
+  simulation.StartCopy("s0", "n0", /*is_clone=*/true);
+  simulation.Crash("s0");
+  const Catalog snapshot = simulation.etcd();
+  simulation.Isolate(CatalogSimulation::kStore);
+  for (int index = holder_count; index < node_count; ++index) {
+    simulation.Isolate(GetNodeName(index));
+  }
+  EXPECT_EQ(AcknowledgesChange(simulation, seconds(10)),
+            holder_count > (node_count + 1) / 2 || bug != PlantedBug::kNone);
+  for (const char* name : {"c0", "c1"}) simulation.Crash(name);
+  simulation.EndFaults();
+  for (int index = 0; index <= node_count / 2; ++index) simulation.Isolate(GetNodeName(index));
+  simulation.RestoreEtcd(snapshot);
+  simulation.StartProcess("s0");
+  const bool has_acknowledged = AcknowledgesChange(simulation, seconds(30));
+  RETURN_IF_ERROR(simulation.violation());
+  EXPECT_FALSE(has_acknowledged);
+  simulation.EndFaults();
+  EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
+  return simulation.violation();
+}
+
 TEST(CatalogSimulationTest, AnOldCloneHidesNoChangeThatEtcdAndTheStoreAlsoLack) {
   for (int node_count = 3; node_count <= 6; ++node_count) {
-    CatalogSimulation simulation(node_count, 0);
-    simulation.EnableCloneFaults();
-    simulation.StartCopy("s0", "n0", /*is_clone=*/true);
-    simulation.Crash("s0");
-    const Catalog snapshot = simulation.etcd();
-    const int majority_count = node_count / 2 + 1;
-    simulation.Isolate(CatalogSimulation::kStore);
-    for (int index = majority_count; index < node_count; ++index) {
-      simulation.Isolate(GetNodeName(index));
+    for (int holder_count = node_count / 2 + 1; holder_count <= node_count; ++holder_count) {
+      EXPECT_OK(SimulateOldClone(node_count, holder_count, PlantedBug::kNone));
     }
-    ASSERT_TRUE(AcknowledgesChange(simulation, seconds(10)));
-    for (const char* name : {"c0", "c1"}) simulation.Crash(name);
-    simulation.EndFaults();
-    for (int index = 0; index < majority_count; ++index) simulation.Isolate(GetNodeName(index));
-    simulation.RestoreEtcd(snapshot);
-    simulation.StartProcess("s0");
-    EXPECT_FALSE(AcknowledgesChange(simulation, seconds(30)));
-    simulation.EndFaults();
-    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
-    EXPECT_OK(simulation.violation());
   }
+  EXPECT_THAT(SimulateOldClone(3, 2, PlantedBug::kPresumeThatTheStoreHasAChange),
+              IsError(absl::StatusCode::kInternal, "serves without an acknowledged change"));
 }
 
 TEST(CatalogSimulationTest, NoCloneHidesAnAcknowledgedChange) {
@@ -247,7 +266,7 @@ TEST(CatalogSimulationTest, NoCloneHidesAnAcknowledgedChange) {
   RecordProperty("change_count", change_count);
 }
 
-TEST(CatalogSimulationTest, AfterAPowerFailureEachQuorumNeedsOneMoreNode) {
+TEST(CatalogSimulationTest, AfterAPowerFailureAMajorityServesAndChangesNeedOneMoreNode) {
   for (int node_count = 1; node_count <= 6; ++node_count) {
     for (int running_count = 1; running_count <= node_count; ++running_count) {
       SCOPED_TRACE(testing::Message() << running_count << " of " << node_count << " nodes");
@@ -257,8 +276,10 @@ TEST(CatalogSimulationTest, AfterAPowerFailureEachQuorumNeedsOneMoreNode) {
       for (int index = 0; index < running_count; ++index) simulation.Reboot(GetNodeName(index));
       const int vote_count = running_count - (node_count >= 3);
       EXPECT_EQ(AcknowledgesChange(simulation, seconds(30)), 2 * vote_count > node_count);
-      EXPECT_THAT(simulation.ListServingNodes(),
-                  SizeIs(2 * vote_count >= node_count ? running_count : 0));
+      EXPECT_THAT(
+          simulation.ListServingNodes(),
+          SizeIs(2 * vote_count >= node_count || 2 * running_count > node_count ? running_count
+                                                                                : 0));
       EXPECT_OK(simulation.violation());
     }
   }

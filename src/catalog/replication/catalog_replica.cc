@@ -437,9 +437,13 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
   const pb::ClusterRecord cluster = GetRemainingCluster();
   const NodeIdSet unread_members = ListMembersExcept(cluster, was_read);
   if (has_read_store_ && unread_members.empty()) return "";
+  // An acknowledged change that the store lacks is on two members of every majority, so one clone
+  // cannot hide it; see Acknowledgement::IsDurable.
+  const bool has_quorum =
+      HasQuorum(cluster, Quorum::kRead, has_shown_copy, is_copy_unfenced) ||
+      (has_read_store_ && HasQuorum(cluster, Quorum::kMajority, has_shown_copy));
   // Only the store distinguishes a new cluster from one whose etcd has lost the member list.
-  if (!cluster.members().empty() && now - start_time_ >= kEstablishmentGracePeriod &&
-      HasQuorum(cluster, Quorum::kRead, has_shown_copy, is_copy_unfenced)) {
+  if (!cluster.members().empty() && now - start_time_ >= kEstablishmentGracePeriod && has_quorum) {
     // If every process has restarted, etcd and the disks may all be from one backup.
     const bool has_established_member = std::ranges::any_of(cluster.members(), has_granted);
     return has_read_store_ || has_established_member ? "" : "the object store has not answered";

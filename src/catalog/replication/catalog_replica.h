@@ -154,6 +154,9 @@ class CatalogReplica {
 
   // For leaders: etcd has confirmed the term, in answer to a request sent at `request_time`.
   void ConfirmLeadership(LeaseTime request_time) { confirmation_time_ = request_time; }
+  // For leaders: the store holds `version`, which includes what this replica has read from it.
+  void MarkStored(SharedVersion version) { stored_version_ = std::move(version); }
+  const SharedVersion& stored_version() const { return stored_version_; }
   // For leaders: the operator has given up the copy of `node_id`.
   void MarkNodeLost(const std::string& node_id) { lost_nodes_.insert(node_id); }
   // Whether only the store has shown a catalog, which may therefore be another cluster's. It is
@@ -212,6 +215,7 @@ class CatalogReplica {
   uint64_t generation_ = 0;
   SharedVersion applied_version_;
   SharedVersion unsaved_version_;
+  SharedVersion stored_version_;
   std::map<std::string, PeerReport> peers_;
   // The end of the latest lease that a peer has delegated to this replica.
   LeaseTime delegated_expiry_ = LeaseTime::min();

@@ -7,8 +7,8 @@
 namespace flashvec {
 namespace {
 
-bool IsInTerm(const PeerReport& report, uint64_t term) {
-  return FindRecordVersion(*report.applied_version, kClusterRecordName).term == term;
+bool IsInTerm(const SharedVersion& version, uint64_t term) {
+  return FindRecordVersion(*version, kClusterRecordName).term == term;
 }
 
 // Whether the registered process of `node_id` answers the leader.
@@ -178,14 +178,18 @@ bool HasUnfencedMember(const pb::ClusterRecord& cluster) {
 }  // namespace
 
 bool IsTermAccepted(const CatalogReplica& leader, uint64_t term) {
-  return leader.HasPeerQuorum(*leader.records().cluster, Quorum::kRead, [&](const std::string& id) {
-    return IsInTerm(leader.GetPeerReport(id), term);
-  });
+  const pb::ClusterRecord& cluster = *leader.records().cluster;
+  const auto is_in_term = [&](const std::string& id) {
+    return IsInTerm(leader.GetPeerReport(id).applied_version, term);
+  };
+  return leader.HasPeerQuorum(cluster, Quorum::kRead, is_in_term) ||
+         (IsInTerm(leader.stored_version(), term) &&
+          HasQuorum(cluster, Quorum::kMajority, is_in_term));
 }
 
 NodeIdSet ListMembersOutsideTerm(const CatalogReplica& leader, uint64_t term) {
   return ListMembersExcept(*leader.records().cluster, [&](const std::string& id) {
-    return IsInTerm(leader.GetPeerReport(id), term);
+    return IsInTerm(leader.GetPeerReport(id).applied_version, term);
   });
 }
 
@@ -224,8 +228,7 @@ std::optional<pb::ClusterRecord> FinishClusterChange(const pb::ClusterRecord& cl
 bool Acknowledgement::IsCoveredBy(const SharedVersion& version) const {
   const auto [entry, is_new] = covering_versions_.try_emplace(version.digest);
   if (is_new) {
-    entry->second = FindRecordVersion(*version, kClusterRecordName).term == term_ &&
-                    CoversVersion(*version, version_);
+    entry->second = IsInTerm(version, term_) && CoversVersion(*version, version_);
   }
   return entry->second;
 }
@@ -239,11 +242,20 @@ NodeIdSet Acknowledgement::ListLaggingMembers(const CatalogReplica& leader) cons
                            [&](const std::string& id) { return HasApplied(leader, id); });
 }
 
+bool Acknowledgement::IsDurable(const CatalogReplica& leader) const {
+  return IsCoveredBy(leader.stored_version()) ||
+         HasQuorum(
+             *leader.records().cluster, Quorum::kRead,
+             [&](const std::string& id) { return HasApplied(leader, id); },
+             /*is_unfenced=*/[](const std::string&) { return true; });
+}
+
 bool Acknowledgement::CheckCompletion(const CatalogReplica& leader, LeaseTime now) {
   const pb::ClusterRecord& cluster = *leader.records().cluster;
   const auto has_applied = [&](const std::string& id) { return HasApplied(leader, id); };
   if (!leader.HasPeerQuorum(cluster, Quorum::kWrite, has_applied)) return false;
   if (!quorum_time_) quorum_time_ = now;
+  if (!IsDurable(leader)) return false;
   if (now - *quorum_time_ >= kFencingDelay) return true;
 
   // The rest applies only if no process has a lease except those that the cluster record names.

@@ -11,8 +11,9 @@
 
 namespace flashvec {
 
-// Whether a read quorum has applied a cluster record of `term`, so that no leader with a lower term
-// can get an acknowledgement. Until then the leader must write no other record.
+// Whether a read quorum, or the store and a majority with unfenced votes, have a cluster record of
+// `term`, so that no leader with a lower term can get an acknowledgement. Until then the leader
+// must write no other record.
 bool IsTermAccepted(const CatalogReplica& leader, uint64_t term);
 
 // The members that have not applied a cluster record of `term`.
@@ -41,9 +42,12 @@ class Acknowledgement {
   Acknowledgement(CatalogVersion version, uint64_t term)
       : term_(term), version_(std::move(version)) {}
 
-  // Returns true once a write quorum has applied the records, and no process holds a lease
-  // without them. They are acknowledged if etcd confirms the term after that.
+  // Returns true once a write quorum has applied the records, they are durable, and no process
+  // holds a lease without them. They are acknowledged if etcd confirms the term after that.
   bool CheckCompletion(const CatalogReplica& leader, LeaseTime now);
+  // Whether the store has the records, or one member more than a read quorum. The store and any
+  // majority then show them, even if one of its members is an old clone.
+  bool IsDurable(const CatalogReplica& leader) const;
 
   NodeIdSet ListLaggingMembers(const CatalogReplica& leader) const;
 

@@ -24,11 +24,12 @@ enum class Quorum {
   // At least half of the members.
   kRead,
   // More than half of the members.
+  kMajority,
+  // The same, but ClusterRecord.stopped_members count towards it.
   kWrite,
 };
 
 // Whether the members that satisfy `predicate` form a `quorum`. True if there are no members.
-// ClusterRecord.stopped_members count towards a write quorum.
 bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate predicate);
 
 // Like HasQuorum, but with three or more members one vote that satisfies `is_unfenced` does not

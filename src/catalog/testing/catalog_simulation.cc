@@ -576,8 +576,12 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
   }
   if (CanReach(name, kStore) && DrawEvent(0.3)) {
     MergeRecords(replica.records(), store_.records);
+    replica.MarkStored(SharedVersion::Create(GetCatalogVersion(store_.records)));
     if (damaged_copy_ == kStore && is_confirmed && memory.is_recovered) damaged_copy_.clear();
   }
+
+  // See PlantedBug::kPresumeThatTheStoreHasAChange.
+  if (bug_ != PlantedBug::kNone) replica.MarkStored(replica.shared_version());
 
   for (std::optional<Change>* pending_change : {&memory.change, &memory.cluster_change}) {
     if (!*pending_change) continue;

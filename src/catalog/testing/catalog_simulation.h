@@ -38,6 +38,8 @@ enum class PlantedBug {
   kIgnoreGrantsToUnnamedProcesses,
   kDelegateEveryGrant,
   kDelegateAWholeLease,
+  // Every other bug includes this one, because a copy in the store would mask them in most seeds.
+  kPresumeThatTheStoreHasAChange,
 };
 
 class CatalogSimulation {

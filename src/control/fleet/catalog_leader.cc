@@ -30,7 +30,7 @@ constexpr Duration kRetryInterval = milliseconds(250);
 constexpr Duration kProbeStragglerTimeout = seconds(1);
 constexpr Duration kProbeTimeout = seconds(4);
 constexpr Duration kAcknowledgementTimeout = kFencingDelay + seconds(3);
-// An acknowledgement needs no copy in the store, but waits this long for one.
+// An acknowledgement that needs no copy in the store waits this long for one.
 constexpr Duration kOptionalStoreTimeout = seconds(1);
 constexpr Duration kStoreTimeout = seconds(10);
 constexpr Duration kMaxDownUpdateInterval = seconds(5);
@@ -366,11 +366,12 @@ absl::Status CatalogLeader::AcknowledgeChanges() {
   RETURN_IF_ERROR(editor_.Commit({}).status());
   if (stop_token_.stop_requested()) return CreateTermEndedError();
   if (!has_completed) {
-    const NodeIdSet lagging_members = sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
-      return acknowledgement.ListLaggingMembers(replica);
+    return sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+      return absl::UnknownError(absl::StrCat(
+          "the outcome is unknown: the change is in etcd, but ",
+          FormatNodeIds(acknowledgement.ListLaggingMembers(replica)), " did not apply it",
+          acknowledgement.IsDurable(replica) ? "" : ", and the object store has no copy"));
     });
-    return absl::UnknownError(absl::StrCat("the outcome is unknown: the change is in etcd, but ",
-                                           FormatNodeIds(lagging_members), " did not apply it"));
   }
   // After a loss of etcd, a stopped member that restarts may reach only the store.
   if (cluster->members().empty() || !cluster->stopped_members().empty()) {

@@ -56,6 +56,9 @@ absl::Status StoreMirror::MirrorNextChange(const std::stop_token& stop_token) {
     }
     ASSIGN_OR_RETURN(version, sync_.MergeStore(store_, stop_token));
   }
+  sync_.Update([&](CatalogReplica& replica, LeaseTime) {
+    replica.MarkStored(SharedVersion::Create(version));
+  });
   const std::lock_guard lock(mutex_);
   stored_version_ = std::move(version);
   return absl::OkStatus();
