@@ -32,5 +32,11 @@ An index is *light* if it has lately read less than 3/4 as much as the busiest o
 the busiest gets nothing, its usage decays, and the next ones stop being light. That converges to max-min fairness without a
 list of indexes. With one index, no query is light, and the queue behaves as before.
 
-**Open.** Scans for other nodes bypass this queue. Only a node whose drives bind was measured; `NodeQueueTest` simulates one whose
+## Scans for other nodes
+
+These bypass the queue, and were refused alike for all indexes. They now count toward the same usage, and their refusals mark an overload. While a light
+index is protected, the scans of the others pass the credit of the thread's admission queue, as new queries do, which keeps that queue short.
+Ordering the light scans first was not built, because they could not overtake the reads that have started.
+
+**Open.** Only a node whose drives bind was measured; `NodeQueueTest` simulates one whose
 threads do.

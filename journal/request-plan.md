@@ -114,6 +114,18 @@ A plan now reads for twice the mean rank of the answer's rows. That is the depth
 
 The lists of seven kinds of capped request on 200,000 rows of `tower` grew by at most 1%.
 
+## Groups that are rare or empty
+
+If the cap leaves fewer than k rows, a plan ranks ever more of them; see [the bug](bugs/cap-waits-for-empty-group.md). It now lowers its k to the
+rows that it has found, once the cap has removed 16 times as many, and finishes as a request for that k. The rows of the full groups are final. The
+next *round* has a filter that omits those groups, so it finds updated rows by lookups, and reads no list if no row can match.
+
+A filter may point away from its query, so rounds are used early only if the attribute has at most 2 k / cap groups, after 256 capped rows. Other
+requests use them after 125,000. On 270,000 rows with three countries and a cap of 2, a search reads 8 lists after an update of an absent id,
+and 10 after updates to a new value and to nulls. Both were refused before.
+
+**Open.** A group whose many rows are all deleted or denied is still ranked until it ends or the limit is reached.
+
 ## The audit
 
 A sampled request keeps the plain answer of one vector, chosen by its share of the answer, and also the merged answer. The exact search runs for each

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-import flashvec
 from harness.exports import build_export
 
 
@@ -14,27 +13,6 @@ def cluster(start_module_cluster):
 
 def draw_vectors(row_count, dimension):
     return np.random.default_rng(row_count).standard_normal((row_count, dimension), np.float32)
-
-
-@pytest.mark.xfail(
-    reason="the search looks for the rows of a group that has none",
-    raises=flashvec.FlashvecError,
-    strict=True,
-)
-def test_update_of_an_absent_id_does_not_fail_a_capped_search(cluster):
-    # A group cap ranks at most 250,000 rows.
-    row_count = 270_000
-    vectors, ids = draw_vectors(row_count, 4), np.arange(row_count)
-    attributes = {"country": np.array(["br", "de", "fr"])[ids % 3]}
-    build_options = {"k_range": "10:10", "max_excluded_ids": 0, "shards": 1}
-    # These shorten the build.
-    build_options |= {"copies": 1, "list_bytes": 16384, "no_precise_lists": True}
-    build_export(cluster, "capped", ids, vectors, attributes, **build_options)
-    client = cluster.connect()
-    options = {"group_by": "country", "max_per_group": 2, "timeout": 60}
-    assert len(client.search("capped", vectors[0], 10, **options).ids) == 6
-    client.update("capped", [row_count], {"country": ["it"]})
-    assert len(client.search("capped", vectors[0], 10, **options).ids) == 6
 
 
 @pytest.mark.xfail(

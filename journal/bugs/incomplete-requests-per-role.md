@@ -6,7 +6,9 @@
 
 **Cause.** Each role has its own budget, so that the query token cannot block replication or takedowns.
 
-**Open.** No fix was tried. One budget, of which a caller must leave one request's size to each role that it lacks, should keep
-both properties, and would limit the query token to about 96 MiB.
+**Fix.** All tokens share 128 MiB, beyond which each role may still have one request of 16 MiB. Writes of up to 64 MiB keep a limit of
+their own, 512 MiB, since eight concurrent ones would otherwise fail.
 
-**Test.** `test_incomplete_requests_of_all_tokens_share_one_limit`, expected to fail.
+**Cost.** The worst case is 160 MiB beside the writes, instead of 384 MiB. While one token holds the shared part, each other has 16 MiB.
+
+**Test.** `test_incomplete_requests_of_all_tokens_share_one_limit`.

@@ -76,6 +76,18 @@ std::string MakeValueKey(const v1::AttributeValue& value) {
   return MakeIntegerKey(value.timestamp_value(), KeyType::kTimestamp);
 }
 
+v1::AttributeValue MakeKeyValue(std::string_view key) {
+  v1::AttributeValue value;
+  const KeyType type = GetKeyType(key);
+  if (type == KeyType::kBoolean) value.set_bool_value(key == MakeBooleanKey(true));
+  if (type == KeyType::kInteger) value.set_int_value(DecodeIntegerKey(key));
+  if (type == KeyType::kString) value.set_string_value(key.substr(1));
+  if (type == KeyType::kFloat) value.set_float_value(DecodeFloatKey(key));
+  if (type == KeyType::kDate) value.set_date_value(DecodeIntegerKey(key));
+  if (type == KeyType::kTimestamp) value.set_timestamp_value(DecodeIntegerKey(key));
+  return value;
+}
+
 v1::AttributeValues CreateAttributeValues(const pb::AttributeColumn& column) {
   v1::AttributeValues values;
   values.set_name(column.name());

@@ -14,6 +14,8 @@ namespace flashvec {
 
 // A message without a value is a null.
 std::string MakeValueKey(const v1::AttributeValue& value);
+// Its inverse. `key` is not a list.
+v1::AttributeValue MakeKeyValue(std::string_view key);
 
 // Has the name and the type of `column`, and no rows.
 v1::AttributeValues CreateAttributeValues(const pb::AttributeColumn& column);

@@ -40,6 +40,8 @@ constexpr double kToleratedProvisionalShare = 0.06;
 constexpr double kToleratedMissShare = 0.05;
 constexpr double kUnreadMissShare = 0.4;
 constexpr double kMaxCapDepthFactor = 4;
+// A partial answer has at least this many capped rows for each of its own.
+constexpr size_t kMinCappedRatio = 16;
 
 }  // namespace
 
@@ -48,7 +50,7 @@ void RequestPlan::Start(const RoutingData& routing, RequestSpec request) {
   metric_ = routing.router->metric();
   recall_target_ = routing.promise->target();
   scan_step_count_ = 0;
-  exceeds_depth_limit_ = has_predicted_depths_ = false;
+  exceeds_depth_limit_ = has_predicted_depths_ = is_partial_ = false;
   eligibility_.Reset(request_.query);
   const size_t vector_count = request_.vector_count;
   while (plans_.size() < vector_count) plans_.push_back(std::make_unique<QueryPlan>());
@@ -108,6 +110,7 @@ void RequestPlan::EnterNextStep() {
   };
   while ((step_ = find_step()) == Step::kAwaitDepth && !exceeds_depth_limit_) {
     MergeResults();
+    StopAtFullGroups();
     ResumePlans();
   }
   if (exceeds_depth_limit_) step_ = Step::kDone;
@@ -119,6 +122,17 @@ void RequestPlan::EnterNextStep() {
     active_plans_.push_back(&plan);
     pending_tasks_.insert(pending_tasks_.end(), plan.tasks().begin(), plan.tasks().end());
   }
+}
+
+void RequestPlan::StopAtFullGroups() {
+  const size_t row_count = answer_.ids.size();
+  if (row_count == request_.query.k ||
+      answer_.capped_count < std::max(request_.max_capped_count, kMinCappedRatio * row_count)) {
+    return;
+  }
+  is_partial_ = true;
+  request_.query.k = row_count;
+  MergeResults();
 }
 
 void RequestPlan::FinishAnswer() {

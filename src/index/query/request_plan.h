@@ -28,6 +28,8 @@ struct RequestSpec {
   size_t k_per_vector = 0;
   // If positive, the most rows with one value of the first of QuerySpec::attribute_columns.
   size_t max_per_group = 0;
+  // The answer may be partial once the cap has removed this many rows; see is_partial().
+  size_t max_capped_count = SIZE_MAX;
 };
 
 // Runs one QueryPlan for each vector, and is used like one. Their steps run together, so one batch
@@ -67,6 +69,8 @@ class RequestPlan {
   std::optional<size_t> FindNeededDepth(const QueryPlan& plan) const;
   // Whether the answer is incomplete, because it needs more than kMaxCappedDepth rows of a vector.
   bool exceeds_depth_limit() const { return exceeds_depth_limit_; }
+  // Whether the answer is that for a smaller k, because the cap removes nearly all further rows.
+  bool is_partial() const { return is_partial_; }
   // See QueryPlan.
   bool IsBelowTarget() const;
   double EstimateRecall() const;
@@ -89,6 +93,8 @@ class RequestPlan {
   // Enters the earliest step of any plan.
   void EnterNextStep();
   void MergeResults();
+  // Lowers k to the rows that were found, if the cap has removed enough others.
+  void StopAtFullGroups();
   void FinishAnswer();
   // Lets the plans continue from kAwaitDepth.
   void ResumePlans();
@@ -118,6 +124,7 @@ class RequestPlan {
   size_t scan_step_count_ = 0;
   bool has_predicted_depths_ = false;
   bool exceeds_depth_limit_ = false;
+  bool is_partial_ = false;
 };
 
 }  // namespace flashvec

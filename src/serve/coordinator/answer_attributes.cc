@@ -59,16 +59,19 @@ Task<absl::Status> CopyAnswerAttributes(ShardSearcher& searcher, const RequestPl
   absl::Status status;
   const auto copy_attributes = [&] {
     AttributeWriter writer(query);
-    for (const uint64_t id : plan.GetIds()) {
-      status = writer.AppendRow(
-          [&](size_t position) { return plan.attributes().GetKey(id, first_position + position); });
+    for (const uint64_t id : query.response.ids()) {
+      const std::vector<std::string>* keys = query.full_groups.FindKeys(id);
+      status = writer.AppendRow([&](size_t position) -> std::string_view {
+        position += first_position;
+        return keys != nullptr ? (*keys)[position] : plan.attributes().GetKey(id, position);
+      });
       if (!status.ok()) return;
     }
   };
   CO_RETURN_IF_ERROR(co_await searcher.offloader().RunComputation(
       copy_attributes, query.priority, query.deadline,
       EstimateAttributeTime(query.pinned.data().codec(), query.returned_columns,
-                            plan.GetIds().size())));
+                            query.response.ids_size())));
   co_return status;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
@@ -33,6 +34,18 @@ Duration EstimateStartTime(const v1::SearchRequest& request) {
   constexpr Duration kTimePerVector = std::chrono::microseconds(100);
   return request.exclude_ids_size() * kTimePerExcludedId +
          static_cast<int64_t>(GetVectorCount(request)) * kTimePerVector;
+}
+
+absl::Status StartNextRound(const RequestPlan& plan, Query& query) {
+  RETURN_IF_ERROR(CheckEstimatedRecall(plan, query));
+  if (query.full_groups.AddRound(plan, query.attribute_columns.size(), query.request)) {
+    ASSIGN_OR_RETURN(query.filter, query.pinned.CompileFilter(query.request.filter()));
+    query.updated_rows = nullptr;
+  } else {
+    query.may_be_partial = false;
+  }
+  query.needs_next_round = true;
+  return absl::OkStatus();
 }
 
 void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {
@@ -127,14 +140,17 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
 }
 
 Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
-  absl::Status status = co_await ExecutePlan(query, may_forward);
-  // The scans return the attributes of all candidates, which may be far more than the answer's.
-  if (query.has_oversized_scan && query.CanLookUpAttributes()) {
-    query.has_oversized_scan = false;
-    query.looks_up_attributes = true;
-    query.attribute_columns.resize(query.attribute_columns.size() - query.returned_columns.size());
-    status = co_await ExecutePlan(query, /*may_forward=*/false);
-  }
+  absl::Status status;
+  do {
+    status = co_await ExecutePlan(query, std::exchange(may_forward, false));
+    // The scans return the attributes of all candidates, which may be far more than the answer's.
+    if (query.has_oversized_scan && query.CanLookUpAttributes()) {
+      query.has_oversized_scan = false;
+      query.needs_next_round = query.looks_up_attributes = true;
+      query.attribute_columns.resize(query.attribute_columns.size() -
+                                     query.returned_columns.size());
+    }
+  } while (std::exchange(query.needs_next_round, false));
   if (!query.has_oversized_scan) co_return status;
   co_return MarkNotRetryable(absl::ResourceExhaustedError(
       "the candidates of one vector in one shard exceed the limit of 16 MiB with their values of "
@@ -184,6 +200,7 @@ Task<absl::Status> Coordinator::ExecutePlan(Query& query, bool may_forward) {
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(CheckDepthLimit(*plan, query));
+  if (plan->is_partial()) co_return StartNextRound(*plan, query);
   CO_RETURN_IF_ERROR(co_await executor.WriteResponse());
   if (plan->IsBelowTarget()) context_.counters.RecordEvent(Event::kImpreciseAnswer);
   // The client spreads the region's queries over its candidates, so each one stands for that many.
@@ -197,7 +214,8 @@ Task<absl::Status> Coordinator::ExecutePlan(Query& query, bool may_forward) {
   if (!keys.empty()) context_.counters.RecordEvent(Event::kHotRegion);
   const auto& current_versions = query.pinned.index->current_versions;
   const auto current = current_versions.find(version.manifest().model_tag());
-  if (current != current_versions.end() && current->second == version.version()) {
+  if (current != current_versions.end() && current->second == version.version() &&
+      query.full_groups.row_count() == 0) {
     RecordAuditedAnswer(query, *plan, recorder_);
   }
   // The audit has the answer even if it is refused, and so corrects the version.

@@ -9,6 +9,7 @@
 
 #include "flashvec/v1/search.pb.h"
 #include "index/query/shard_task.h"
+#include "serve/coordinator/full_groups.h"
 #include "serve/coordinator/phase_timer.h"
 #include "serve/peers/shard_scope.h"
 
@@ -98,6 +99,10 @@ struct Query {
   bool looks_up_attributes = false;
   // Set if the response of a scan was too large for a message.
   bool has_oversized_scan = false;
+  FullGroups full_groups;
+  // Set if the plan must run again, with other full groups, attribute columns or `may_be_partial`.
+  bool needs_next_round = false;
+  bool may_be_partial = true;
   // Those among the results of its scans so far.
   absl::flat_hash_set<uint64_t> hidden_ids;
   // A scan that runs after the query's refusal, only to update the ScanTimeEstimator.

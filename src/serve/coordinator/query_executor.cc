@@ -342,13 +342,14 @@ Task<absl::Status> QueryExecutor::WriteResponse() {
   query_.pinned.DescribeAnswer(response);
   response.mutable_ids()->Assign(ids.begin(), ids.end());
   response.mutable_distances()->Assign(distances.begin(), distances.end());
+  response.set_is_below_target(plan_.IsBelowTarget());
+  response.mutable_cost()->set_lists_scanned(plan_.CountScannedLists());
+  query_.full_groups.MergeInto(response);
   if (query_.looks_up_attributes) {
     CO_RETURN_IF_ERROR(co_await LookUpAnswerAttributes(searcher_, query_));
   } else if (!query_.returned_columns.empty()) {
     CO_RETURN_IF_ERROR(co_await CopyAnswerAttributes(searcher_, plan_, query_));
   }
-  response.set_is_below_target(plan_.IsBelowTarget());
-  response.mutable_cost()->set_lists_scanned(plan_.CountScannedLists());
   response.mutable_cost()->set_node_count(involved_members_.size());
   query_.timer.EndPhase(v1::SEARCH_PHASE_MERGE);
   query_.timer.WritePhaseTimes(*response.mutable_cost());

@@ -46,6 +46,30 @@ uint64_t GetMaxCappedRowCount(const Query& query) {
   return group_count * query.request.max_per_group();
 }
 
+// See RequestSpec. Ranking more rows is cheaper than another round, unless the built rows may have
+// too few groups.
+size_t GetMaxCappedCount(const Query& query) {
+  constexpr size_t kMaxCountWithFewGroups = 256;
+  const v1::SearchRequest& request = query.request;
+  // `k_per_vector` precedes the cap, and bounds the depth.
+  if (request.max_per_group() == 0 || request.k_per_vector() > 0 || !query.may_be_partial) {
+    return SIZE_MAX;
+  }
+  uint64_t group_count = query.pinned.data()
+                             .codec()
+                             .ToProto()
+                             .attributes(static_cast<int>(query.attribute_columns.front()))
+                             .max_code();
+  for (const v1::FilterCondition& condition : request.filter().conditions()) {
+    if (condition.attribute() == request.group_by() &&
+        (condition.op() == v1::FILTER_OPERATOR_EQ || condition.op() == v1::FILTER_OPERATOR_IN)) {
+      group_count = std::min<uint64_t>(group_count, condition.values_size());
+    }
+  }
+  const bool has_few_groups = group_count <= 2 * request.k() / request.max_per_group();
+  return has_few_groups ? kMaxCountWithFewGroups : kMaxCappedDepth / 2;
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<uint32_t>> FindAttributeColumns(const pb::VersionManifest& manifest,
@@ -78,19 +102,21 @@ RequestSpec CreateRequestSpec(const Query& query) {
   const auto is_shard_local = [version = query.pinned.version](uint32_t shard) {
     return version->shards[shard].local != nullptr;
   };
-  return {.query = {.vector = request.query(),
-                    .k = std::min<uint64_t>(request.k(), max_row_count),
-                    .exclude_ids = request.exclude_ids(),
-                    .denied_count = denylist->size(),
-                    .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); },
-                    .is_shard_local = is_shard_local,
-                    .filter = query.filter.get(),
-                    .writes = GetWriteEffects(query),
-                    .attribute_columns = query.attribute_columns,
-                    .request_vectors = query.GetRequestVectors()},
-          .vector_count = GetVectorCount(request),
-          .k_per_vector = request.k_per_vector(),
-          .max_per_group = request.max_per_group()};
+  return {
+      .query = {.vector = request.query(),
+                .k = std::min<uint64_t>(request.k(), max_row_count) - query.full_groups.row_count(),
+                .exclude_ids = request.exclude_ids(),
+                .denied_count = denylist->size(),
+                .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); },
+                .is_shard_local = is_shard_local,
+                .filter = query.filter.get(),
+                .writes = GetWriteEffects(query),
+                .attribute_columns = query.attribute_columns,
+                .request_vectors = query.GetRequestVectors()},
+      .vector_count = GetVectorCount(request),
+      .k_per_vector = request.k_per_vector(),
+      .max_per_group = request.max_per_group(),
+      .max_capped_count = GetMaxCappedCount(query)};
 }
 
 }  // namespace flashvec

@@ -9,6 +9,7 @@
 #include "dispatch/time_slice.h"
 #include "serve/delta/delta_follower.h"
 #include "serve/shard/row_lookup.h"
+#include "util/hash.h"
 
 namespace flashvec {
 namespace {
@@ -135,6 +136,21 @@ void WriteScanOutput(ShardTask& task, pb::ShardResponse& response) {
                                                  task.distance_reductions.end());
 }
 
+// During an overload, the scans of the index that causes it leave room for those of the others.
+Task<absl::Status> AdmitScan(ThreadContext& context, ShardScope scope, size_t byte_count,
+                             AdmissionTicket& ticket) {
+  const uint64_t index_key = HashBytes(scope.pinned.index->name);
+  const bool is_interactive = scope.priority == Priority::kInteractive;
+  const TimePoint now = context.loop.GetTime();
+  const absl::Status status = co_await ticket.AdmitScan(
+      byte_count, is_interactive && context.node_queue->IsScanLimited(index_key, now));
+  if (is_interactive) {
+    context.node_queue->RecordScan(index_key, byte_count, absl::IsResourceExhausted(status), now);
+  }
+  if (!status.ok()) context.counters.RecordEvent(Event::kShardRefusal);
+  co_return status;
+}
+
 ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod method,
                      const pb::ShardRequest& request) {
   const Codec& codec = scope.data().codec();
@@ -175,10 +191,7 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   AdmissionTicket ticket(searcher.context().admission, scope.priority, scope.deadline);
   ScanDivision division = DivideScan(searcher.context(), scope, scans, ticket.EstimateWait());
   const size_t byte_count = division.CountLocalLists(scans) * codec.list_bytes();
-  if (absl::Status status = co_await ticket.AdmitScan(byte_count); !status.ok()) {
-    searcher.context().counters.RecordEvent(Event::kShardRefusal);
-    co_return status;
-  }
+  CO_RETURN_IF_ERROR(co_await AdmitScan(searcher.context(), scope, byte_count, ticket));
   ticket.StartReading(byte_count);
   CO_ASSIGN_OR_RETURN(const ReadCost cost,
                       co_await searcher.ScanLists(scope, scans, ticket, std::move(division)));

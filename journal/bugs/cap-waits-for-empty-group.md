@@ -1,0 +1,14 @@
+# A capped search looked for the rows of a group that has none
+
+**Found by** an independent test. After one update gave an absent id a new country, every search with a cap on the country ranked
+250,000 rows and was refused.
+
+**Cause.** A search stopped at the number of groups times the cap, and that number is only an upper bound. A null, a gap in a range of
+integers, a filter that omits a group, or a new value with fewer rows than the cap all made it wait for rows that do not exist.
+
+**Fix.** The search [continues with a filter](../request-plan.md#groups-that-are-rare-or-empty) that omits the full groups. An exact count of the
+groups would not have sufficed, because one distant row with a new value still needs all nearer rows to be ranked.
+
+**Cost.** Such a search takes a further batch of reads for each round, and is not audited.
+
+**Test.** `test_group_caps.py`.
