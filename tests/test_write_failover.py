@@ -1,12 +1,17 @@
 """Writes, `get` and `get_revision` leave a node that has failed or is cut off."""
 
 import contextlib
+import os
+import socket
+import subprocess
 import time
 
 import numpy as np
+import pytest
 
 import flashvec
 from harness import wait_until
+from harness.command import ENVIRONMENT, make_command
 from harness.exports import build_export
 from serving_faults.proxied_cluster import (
     ProxiedCluster,
@@ -67,3 +72,35 @@ def test_calls_leave_the_backend_of_a_load_balancer_that_is_cut_off(tmp_path):
 
         wait_until(is_first_node_stale)
         assert not row_reader.get("items", [1], min_revision=2, timeout=20).found[0]
+
+
+def test_lookups_of_a_missing_controller_name_do_not_become_rare(start_cluster, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("needs root for a mount namespace")
+    cluster = start_cluster(nodes=1, workers=1)
+    resolver_path = tmp_path / "resolv.conf"
+    resolver_path.write_text("nameserver 127.0.0.54\n")
+    script = 'mount --bind "$0" /etc/resolv.conf && exec "$@"'
+    settings = [
+        '--set=cluster.controllers=["pending.test:1"]',
+        "--set=security.allow_insecure=true",
+    ]
+    command = make_command("--config", cluster.config_path, *settings, "worker")
+    with contextlib.ExitStack() as stack:
+        name_server = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        name_server.bind(("127.0.0.54", 53))
+        name_server.settimeout(60)
+        worker = subprocess.Popen(
+            ["unshare", "--mount", "sh", "-c", script, resolver_path, *command], env=ENVIRONMENT
+        )
+        stack.callback(worker.wait)
+        stack.callback(worker.kill)
+        # With gRPC's own backoff, the 11th lookup comes after about 3 minutes.
+        deadline, lookup_count = time.monotonic() + 90, 0
+        while lookup_count < 11:
+            assert time.monotonic() < deadline, f"only {lookup_count} lookups"
+            query, address = name_server.recvfrom(512)
+            # Type A, class IN.
+            lookup_count += b"\x07pending\x04test\0\0\x01\0\x01" in query
+            # The flags of a response with NXDOMAIN.
+            name_server.sendto(query[:2] + b"\x81\x83" + query[4:], address)

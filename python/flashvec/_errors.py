@@ -5,11 +5,13 @@ import grpc
 STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
 
 # Another controller may answer the call. A gRPC server that is shutting down cancels the calls that
-# arrive before its GOAWAY frame. Retrying RESOURCE_EXHAUSTED would add to the overload.
+# arrive before its GOAWAY frame, and a proxy that resets a stream causes INTERNAL. Retrying
+# RESOURCE_EXHAUSTED would add to the overload.
 FAILOVER_CODES = (
     grpc.StatusCode.UNAVAILABLE,
     grpc.StatusCode.DEADLINE_EXCEEDED,
     grpc.StatusCode.CANCELLED,
+    grpc.StatusCode.INTERNAL,
 )
 
 

@@ -24,7 +24,7 @@ absl::StatusOr<etcd::RangeResponse> ReadRange(EtcdEndpoints& endpoints, Revision
   const RevisionTracker::State state_at_request = revisions.GetState();
   etcd::RangeResponse response;
   RETURN_IF_ERROR(endpoints.Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
-    return member.kv->Range(&context, request, &response);
+    return member.CreateStub<etcd::KV>().Range(&context, request, &response);
   }));
   revisions.RecordRevision(state_at_request, response.header().revision());
   return response;
@@ -148,7 +148,7 @@ absl::StatusOr<EtcdRevision> EtcdClient::Commit(const EtcdTransaction& transacti
   etcd::TxnResponse response;
   RETURN_IF_ERROR(
       endpoints_->Call(Retry::kUnlessSent, [&](const EtcdMember& member, auto& context) {
-        return member.kv->Txn(&context, request, &response);
+        return member.CreateStub<etcd::KV>().Txn(&context, request, &response);
       }));
   revisions_.RecordRevision(state_at_request, response.header().revision());
   // The writes may have been applied to a snapshot, whose records the next term replaces.
@@ -165,7 +165,7 @@ absl::StatusOr<EtcdLeaseId> EtcdClient::GrantLease(std::chrono::seconds ttl) {
   request.set_ttl_seconds(ttl.count());
   etcd::LeaseResponse response;
   RETURN_IF_ERROR(endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
-    return member.lease->LeaseGrant(&context, request, &response);
+    return member.CreateStub<etcd::Lease>().LeaseGrant(&context, request, &response);
   }));
   return response.id();
 }
@@ -175,7 +175,7 @@ absl::Status EtcdClient::RefreshLease(EtcdLeaseId lease, Duration member_timeout
   request.set_id(lease);
   etcd::LeaseResponse response;
   const auto send_keepalive = [&](const EtcdMember& member, grpc::ClientContext& context) {
-    const auto stream = member.lease->LeaseKeepAlive(&context);
+    const auto stream = member.CreateStub<etcd::Lease>().LeaseKeepAlive(&context);
     const bool is_answered =
         stream->Write(request) && stream->Read(&response) && stream->WritesDone();
     grpc::Status status = stream->Finish();
@@ -193,7 +193,7 @@ absl::Status EtcdClient::RevokeLease(EtcdLeaseId lease) {
   request.set_id(lease);
   etcd::IgnoredResponse response;
   return endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
-    return member.lease->LeaseRevoke(&context, request, &response);
+    return member.CreateStub<etcd::Lease>().LeaseRevoke(&context, request, &response);
   });
 }
 
@@ -202,7 +202,7 @@ absl::Status EtcdClient::DeleteKey(const std::string& key) {
   request.set_key(key_prefix_ + key);
   etcd::IgnoredResponse response;
   return endpoints_->Call(Retry::kUnlessSent, [&](const EtcdMember& member, auto& context) {
-    return member.kv->DeleteRange(&context, request, &response);
+    return member.CreateStub<etcd::KV>().DeleteRange(&context, request, &response);
   });
 }
 
@@ -212,7 +212,7 @@ absl::StatusOr<EtcdRevision> EtcdClient::ReadAtRevision(EtcdRevision revision) {
   request.set_revision(revision);
   etcd::RangeResponse response;
   RETURN_IF_ERROR(endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
-    return member.kv->Range(&context, request, &response);
+    return member.CreateStub<etcd::KV>().Range(&context, request, &response);
   }));
   return response.header().revision();
 }
@@ -224,7 +224,7 @@ std::map<std::string, std::string> EtcdClient::ReadMemberVersions() const {
     SetCallTimeout(context, std::chrono::seconds(1));
     endpoints_->AddMetadata(context);
     etcd::StatusResponse response;
-    if (etcd::Maintenance::Stub(member.channel).Status(&context, {}, &response).ok()) {
+    if (member.CreateStub<etcd::Maintenance>().Status(&context, {}, &response).ok()) {
       versions[member.address] = response.version();
     }
   }

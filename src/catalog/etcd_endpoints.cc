@@ -6,7 +6,6 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
-#include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_deadline.h"
 #include "rpc/grpc/grpc_status.h"
 #include "util/status_macros.h"
@@ -29,7 +28,7 @@ std::string GetConnectionError(const EtcdMember& member, gpr_timespec deadline) 
   grpc::ClientContext context;
   context.set_deadline(deadline);
   etcdserverpb::RangeResponse response;
-  return member.kv->Range(&context, {}, &response).error_message();
+  return member.CreateStub<etcdserverpb::KV>().Range(&context, {}, &response).error_message();
 }
 
 // Whether etcd rejected a request, without applying it, for a missing, expired or outdated token.
@@ -59,10 +58,8 @@ absl::StatusOr<std::unique_ptr<EtcdEndpoints>> EtcdEndpoints::Create(const EtcdO
   endpoints->options_ = options;
   endpoints->certificate_expiries_ = ListCertificateExpiries(security);
   for (const std::string& address : options.endpoints) {
-    ASSIGN_OR_RETURN(const auto channel, CreateGrpcChannel(address, security, std::nullopt));
-    endpoints->members_.push_back({address, channel, etcdserverpb::KV::NewStub(channel),
-                                   etcdserverpb::Watch::NewStub(channel),
-                                   etcdserverpb::Lease::NewStub(channel)});
+    ASSIGN_OR_RETURN(const auto channel, RenewingChannel::Create(address, security, std::nullopt));
+    endpoints->members_.push_back({address, channel});
   }
   return endpoints;
 }
@@ -74,7 +71,7 @@ absl::Status EtcdEndpoints::Call(Retry retry, Request request, Duration member_t
     const EtcdMember& member = members_[(first_index + offset) % members_.size()];
     const gpr_timespec deadline =
         ComputeGrpcDeadline(std::min(member_timeout, options_.request_timeout));
-    if (!WaitUntilConnected(*member.channel, deadline)) {
+    if (!WaitUntilConnected(*member.channel->GetChannel(), deadline)) {
       failure = absl::StrCat("cannot connect to etcd at ", member.address, ": ",
                              GetConnectionError(member, deadline));
       ReportFailure(member);
@@ -129,7 +126,7 @@ grpc::Status EtcdEndpoints::RenewToken(const EtcdMember& member, gpr_timespec de
   context.set_deadline(deadline);
   etcdserverpb::AuthenticateResponse response;
   grpc::Status status =
-      etcdserverpb::Auth::Stub(member.channel).Authenticate(&context, request, &response);
+      member.CreateStub<etcdserverpb::Auth>().Authenticate(&context, request, &response);
   const std::lock_guard lock(token_mutex_);
   if (status.ok()) token_ = response.token();
   // Authentication has been disabled.

@@ -15,15 +15,18 @@
 #include "catalog/etcd_client.h"
 #include "etcd/etcd.grpc.pb.h"
 #include "rpc/certificate_expiry.h"
+#include "rpc/grpc/grpc_channel.h"
 
 namespace flashvec {
 
 struct EtcdMember {
+  template <typename Service>
+  typename Service::Stub CreateStub() const {
+    return {channel->GetChannel()};
+  }
+
   std::string address;
-  std::shared_ptr<grpc::Channel> channel;
-  std::unique_ptr<etcdserverpb::KV::Stub> kv;
-  std::unique_ptr<etcdserverpb::Watch::Stub> watch;
-  std::unique_ptr<etcdserverpb::Lease::Stub> lease;
+  std::shared_ptr<RenewingChannel> channel;
 };
 
 // Sends all calls to one member until it fails, then to the next. Thread-safe.

@@ -76,7 +76,7 @@ absl::Status EtcdWatcher::DeliverSnapshotAndChanges(const std::stop_token& stop_
     if (&endpoints.GetPreferredMember() != &member) context.TryCancel();
   });
 
-  const auto stream = member.watch->Watch(&context);
+  const auto stream = member.CreateStub<etcdserverpb::Watch>().Watch(&context);
   stream->Write(request);
   etcd::WatchResponse response;
   while (stream->Read(&response) && !response.canceled()) {

@@ -6,7 +6,6 @@
 
 #include "catalog/replication/membership.h"
 #include "flashvec/internal/catalog_sync.grpc.pb.h"
-#include "rpc/grpc/grpc_channel.h"
 #include "util/parallel.h"
 #include "util/periodic_thread.h"
 #include "util/status_macros.h"
@@ -60,15 +59,19 @@ bool ConnectivityProbe::ProbeQuorum(const Catalog& catalog, const std::stop_toke
   std::vector<const pb::NodeRecord*> nodes;
   for (const auto& [node_id, node] : catalog.nodes) {
     const std::string& address = node->addresses().grpc();
-    std::shared_ptr<grpc::Channel> channel = previous_channels[address];
-    if (!channel) channel = CreateGrpcChannel(address, security_, Role::kCluster).value_or(nullptr);
+    std::shared_ptr<RenewingChannel> channel = previous_channels[address];
+    if (!channel) {
+      channel = RenewingChannel::Create(address, security_, Role::kCluster).value_or(nullptr);
+    }
     if (channel) nodes.push_back(&*node);
     channels_[address] = std::move(channel);
   }
   std::mutex result_mutex;
   NodeIdSet reached_nodes;
   RunInParallel(nodes.size(), kProbeThreadCount, [&](size_t index) {
-    if (!ProbeNode(channels_.at(nodes[index]->addresses().grpc()), stop_token)) return;
+    if (!ProbeNode(channels_.at(nodes[index]->addresses().grpc())->GetChannel(), stop_token)) {
+      return;
+    }
     const std::lock_guard lock(result_mutex);
     reached_nodes.insert(nodes[index]->id());
   });

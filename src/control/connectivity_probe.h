@@ -13,6 +13,7 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/catalog.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "rpc/security.h"
 #include "storage/objects/object_store.h"
 
@@ -47,7 +48,7 @@ class ConnectivityProbe {
 
   std::mutex mutex_;
   // By address.
-  std::map<std::string, std::shared_ptr<grpc::Channel>> channels_;
+  std::map<std::string, std::shared_ptr<RenewingChannel>> channels_;
   // Valid while a probe is unanswered. Its thread is detached, because it cannot be cancelled.
   std::future<bool> store_probe_;
 };

@@ -6,7 +6,6 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
-#include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_status.h"
 #include "rpc/grpc/leader_channel.h"
 #include "rpc/outcome.h"
@@ -48,14 +47,14 @@ absl::StatusOr<std::unique_ptr<LogClient>> LogClient::Create(
   client->addresses_ = controller_addresses;
   client->write_token_ = security.GetToken(Role::kWrite);
   for (const std::string& address : controller_addresses) {
-    ASSIGN_OR_RETURN(const auto channel, CreateGrpcChannel(address, security, Role::kCluster));
-    client->stubs_.push_back(pb::LogService::NewStub(channel));
+    ASSIGN_OR_RETURN(client->channels_.emplace_back(),
+                     RenewingChannel::Create(address, security, Role::kCluster));
   }
   return client;
 }
 
 void LogClient::StartAppend(pb::AppendRequest request, TimePoint deadline, AppendCallback on_done) {
-  if (stubs_.empty()) return on_done(CreateNoControllerError());
+  if (channels_.empty()) return on_done(CreateNoControllerError());
   request.set_write_token(write_token_);
   StartAttempt(
       std::make_shared<AppendCall>(AppendCall{std::move(request), deadline, std::move(on_done)}));
@@ -69,27 +68,28 @@ void LogClient::StartAttempt(const std::shared_ptr<AppendCall>& call) {
   }
   std::unique_lock lock(mutex_);
   if (is_stopped_) call->errors.emplace_back("the node is shutting down");
-  if (is_stopped_ || call->errors.size() == stubs_.size()) {
+  if (is_stopped_ || call->errors.size() == channels_.size()) {
     lock.unlock();
     return call->on_done(absl::UnavailableError(absl::StrCat(
         "no controller has confirmed the write (", absl::StrJoin(call->errors, "; "), ")")));
   }
   if (call->errors.empty()) call->first_index = leader_index_;
   const auto attempt = std::make_shared<Attempt>();
-  attempt->controller_index = (call->first_index + call->errors.size()) % stubs_.size();
+  attempt->controller_index = (call->first_index + call->errors.size()) % channels_.size();
   attempts_.insert(attempt);
   lock.unlock();
 
   SetCallTimeout(attempt->context, timeout);
   call->request.set_timeout_us(std::chrono::ceil<std::chrono::microseconds>(timeout).count());
-  stubs_[attempt->controller_index]->async()->Append(
-      &attempt->context, &call->request, &attempt->response,
-      [this, call, attempt](const grpc::Status& status) {
-        FinishAttempt(call, *attempt, status);
-        const std::lock_guard finish_lock(mutex_);
-        attempts_.erase(attempt);
-        attempt_finished_.notify_all();
-      });
+  CreateStub(attempt->controller_index)
+      .async()
+      ->Append(&attempt->context, &call->request, &attempt->response,
+               [this, call, attempt](const grpc::Status& status) {
+                 FinishAttempt(call, *attempt, status);
+                 const std::lock_guard finish_lock(mutex_);
+                 attempts_.erase(attempt);
+                 attempt_finished_.notify_all();
+               });
 }
 
 void LogClient::FinishAttempt(const std::shared_ptr<AppendCall>& call, Attempt& attempt,
@@ -130,7 +130,7 @@ void LogClient::StopAppends() {
 
 absl::StatusOr<pb::PollLogsResponse> LogClient::PollLogs(const pb::PollLogsRequest& request,
                                                          const std::stop_token& stop_token) {
-  if (stubs_.empty()) return CreateNoControllerError();
+  if (channels_.empty()) return CreateNoControllerError();
   std::unique_lock lock(mutex_);
   const size_t index = poll_index_;
   lock.unlock();
@@ -139,11 +139,11 @@ absl::StatusOr<pb::PollLogsResponse> LogClient::PollLogs(const pb::PollLogsReque
   SetCallTimeout(context, kPollTimeout);
   const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
   pb::PollLogsResponse response;
-  const grpc::Status status = stubs_[index]->PollLogs(&context, request, &response);
+  const grpc::Status status = CreateStub(index).PollLogs(&context, request, &response);
 
   lock.lock();
   if (!status.ok()) {
-    if (!stop_token.stop_requested()) poll_index_ = (index + 1) % stubs_.size();
+    if (!stop_token.stop_requested()) poll_index_ = (index + 1) % channels_.size();
     return FromGrpcStatus(status);
   }
   std::set<std::shared_ptr<Attempt>> attempts;
@@ -158,7 +158,7 @@ absl::StatusOr<pb::PollLogsResponse> LogClient::PollLogs(const pb::PollLogsReque
 
 absl::StatusOr<pb::ReportLoadResponse> LogClient::ReportLoad(const pb::FollowerLoad& load,
                                                              const std::stop_token& stop_token) {
-  if (stubs_.empty()) return CreateNoControllerError();
+  if (channels_.empty()) return CreateNoControllerError();
   std::unique_lock lock(mutex_);
   const size_t index = leader_index_;
   lock.unlock();
@@ -167,7 +167,7 @@ absl::StatusOr<pb::ReportLoadResponse> LogClient::ReportLoad(const pb::FollowerL
   SetCallTimeout(context, kReportTimeout);
   const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
   pb::ReportLoadResponse response;
-  RETURN_IF_ERROR(FromGrpcStatus(stubs_[index]->ReportLoad(&context, load, &response)));
+  RETURN_IF_ERROR(FromGrpcStatus(CreateStub(index).ReportLoad(&context, load, &response)));
   return response;
 }
 

@@ -16,6 +16,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/log_service.grpc.pb.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "rpc/security.h"
 #include "util/clock.h"
 
@@ -52,13 +53,16 @@ class LogClient {
   struct AppendCall;
   struct Attempt;
 
+  pb::LogService::Stub CreateStub(size_t controller_index) const {
+    return {channels_[controller_index]->GetChannel()};
+  }
   void StartAttempt(const std::shared_ptr<AppendCall>& call);
   void FinishAttempt(const std::shared_ptr<AppendCall>& call, Attempt& attempt,
                      const grpc::Status& status);
 
   std::vector<std::string> addresses_;
   std::string write_token_;
-  std::vector<std::unique_ptr<pb::LogService::Stub>> stubs_;
+  std::vector<std::shared_ptr<RenewingChannel>> channels_;
 
   std::mutex mutex_;
   std::condition_variable attempt_finished_;

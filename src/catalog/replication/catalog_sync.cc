@@ -9,7 +9,6 @@
 
 #include "catalog/records.h"
 #include "flashvec/internal/catalog_sync.grpc.pb.h"
-#include "rpc/grpc/grpc_channel.h"
 #include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/status.h"
@@ -79,7 +78,7 @@ void CatalogSync::SetPeers(const Catalog& catalog) {
 
 void CatalogSync::ConnectLink(const pb::NodeRecord& node, Link& link) {
   link.incarnation = node.incarnation();
-  auto channel = CreateGrpcChannel(node.addresses().grpc(), security_, Role::kCluster);
+  auto channel = RenewingChannel::Create(node.addresses().grpc(), security_, Role::kCluster);
   if (!channel.ok()) {
     spdlog::error("cannot connect to node {}: {}", node.id(), channel.status().message());
     return;
@@ -92,7 +91,6 @@ void CatalogSync::ConnectLink(const pb::NodeRecord& node, Link& link) {
 
 void CatalogSync::RunLink(const std::string& node_id, const Link& link,
                           const std::stop_token& stop_token) {
-  pb::CatalogSyncService::Stub stub(link.channel);
   Duration backoff = kMinSyncDelay;
   uint64_t incarnation = link.incarnation;
   while (!stop_token.stop_requested()) {
@@ -106,7 +104,8 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
     context.set_wait_for_ready(true);
     const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
     pb::SyncMessage response;
-    const grpc::Status status = stub.Sync(&context, request, &response);
+    const grpc::Status status =
+        pb::CatalogSyncService::Stub(link.channel->GetChannel()).Sync(&context, request, &response);
     if (status.ok()) {
       Update([&](CatalogReplica& replica, LeaseTime now) {
         replica.ReceiveMessage(response, now).IgnoreError();
@@ -214,10 +213,10 @@ std::vector<std::shared_ptr<grpc::Channel>> CatalogSync::ListLiveChannels() {
   const std::lock_guard lock(links_mutex_);
   std::vector<std::shared_ptr<grpc::Channel>> channels;
   for (const auto& [node_id, link] : links_) {
-    if (link.channel != nullptr &&
-        link.channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY) {
-      channels.push_back(link.channel);
-    }
+    if (link.channel == nullptr) continue;
+    const std::shared_ptr<grpc::Channel> channel = link.channel->GetChannel();
+    if (channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY)
+      channels.push_back(channel);
   }
   return channels;
 }

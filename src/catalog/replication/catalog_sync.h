@@ -14,6 +14,7 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/replication/catalog_replica.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "rpc/security.h"
 #include "util/periodic_thread.h"
 #include "util/steady_condition_variable.h"
@@ -70,7 +71,7 @@ class CatalogSync {
  private:
   struct Link {
     uint64_t incarnation = 0;
-    std::shared_ptr<grpc::Channel> channel;
+    std::shared_ptr<RenewingChannel> channel;
     std::jthread thread;
   };
 

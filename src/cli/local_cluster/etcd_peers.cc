@@ -17,7 +17,7 @@ absl::Status UpdateEtcdPeerUrls(const ClusterConnection& cluster) {
                    EtcdEndpoints::Create(cluster.config().etcd, cluster.security()));
   etcdserverpb::MemberListResponse records;
   RETURN_IF_ERROR(endpoints->Call(kRetry, [&](const EtcdMember& member, auto& context) {
-    return Cluster::NewStub(member.channel)->MemberList(&context, {}, &records);
+    return member.CreateStub<Cluster>().MemberList(&context, {}, &records);
   }));
   for (const auto& record : records.members()) {
     const auto entry = peer_urls.find(record.name());
@@ -29,7 +29,7 @@ absl::Status UpdateEtcdPeerUrls(const ClusterConnection& cluster) {
     request.add_peer_urls(entry->second);
     etcdserverpb::IgnoredResponse response;
     RETURN_IF_ERROR(endpoints->Call(kRetry, [&](const EtcdMember& member, auto& context) {
-      return Cluster::NewStub(member.channel)->MemberUpdate(&context, request, &response);
+      return member.CreateStub<Cluster>().MemberUpdate(&context, request, &response);
     }));
   }
   return absl::OkStatus();

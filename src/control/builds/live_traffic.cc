@@ -12,7 +12,6 @@
 #include "control/builds/sample_merging.h"
 #include "flashvec/internal/audit_service.grpc.pb.h"
 #include "flashvec/v1/node_service.grpc.pb.h"
-#include "rpc/grpc/grpc_channel.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
@@ -101,12 +100,13 @@ std::vector<std::shared_ptr<grpc::Channel>> LiveTraffic::GetChannels(
     const auto previous = previous_channels.find(address);
     const auto channel = previous != previous_channels.end()
                              ? previous->second
-                             : CreateGrpcChannel(address, *security_, Role::kCluster);
+                             : RenewingChannel::Create(address, *security_, Role::kCluster);
     if (!channel.ok()) {
       spdlog::warn("cannot audit node {}: {}", node.id(), channel.status().message());
       continue;
     }
-    channels.push_back(channel_by_address_[address] = *channel);
+    channel_by_address_[address] = *channel;
+    channels.push_back((*channel)->GetChannel());
   }
   return channels;
 }

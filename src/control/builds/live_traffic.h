@@ -13,6 +13,7 @@
 
 #include "control/fleet/fleet_manager.h"
 #include "flashvec/internal/audit_service.pb.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "rpc/security.h"
 #include "storage/objects/object_store.h"
 #include "util/clock.h"
@@ -60,7 +61,7 @@ class LiveTraffic {
   const std::shared_ptr<FleetManager> fleet_;
   ObjectStore& store_;
   std::mutex mutex_;
-  std::map<std::string, std::shared_ptr<grpc::Channel>> channel_by_address_;
+  std::map<std::string, std::shared_ptr<RenewingChannel>> channel_by_address_;
 };
 
 }  // namespace flashvec

@@ -75,19 +75,57 @@ grpc::ChannelArguments CreateArguments() {
   return arguments;
 }
 
+// The result does not refer to the arguments.
+absl::StatusOr<std::function<std::shared_ptr<grpc::Channel>()>> CreateChannelFactory(
+    std::string_view address, const Security& security, std::optional<Role> role) {
+  RETURN_IF_ERROR(security.CheckConnectAddress(address));
+  return
+      [target = absl::StrCat("dns:///", address), credentials = CreateCredentials(security.tls()),
+       token = role ? std::string(security.GetToken(*role)) : ""] {
+        std::vector<std::unique_ptr<experimental::ClientInterceptorFactoryInterface>> interceptors;
+        if (!token.empty())
+          interceptors.push_back(std::make_unique<TokenInterceptorFactory>(token));
+        return experimental::CreateCustomChannelWithInterceptors(
+            target, credentials, CreateArguments(), std::move(interceptors));
+      };
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<grpc::Channel>> CreateGrpcChannel(std::string_view address,
                                                                  const Security& security,
                                                                  std::optional<Role> role) {
-  RETURN_IF_ERROR(security.CheckConnectAddress(address));
-  std::vector<std::unique_ptr<experimental::ClientInterceptorFactoryInterface>> interceptors;
-  if (role && !security.GetToken(*role).empty()) {
-    interceptors.push_back(std::make_unique<TokenInterceptorFactory>(security.GetToken(*role)));
+  ASSIGN_OR_RETURN(const auto create_channel, CreateChannelFactory(address, security, role));
+  return create_channel();
+}
+
+absl::StatusOr<std::shared_ptr<RenewingChannel>> RenewingChannel::Create(std::string_view address,
+                                                                         const Security& security,
+                                                                         std::optional<Role> role) {
+  auto result = std::make_shared<RenewingChannel>();
+  ASSIGN_OR_RETURN(result->create_channel_, CreateChannelFactory(address, security, role));
+  result->channel_ = result->create_channel_();
+  return result;
+}
+
+std::shared_ptr<grpc::Channel> RenewingChannel::GetChannel() {
+  constexpr Duration kRenewalInterval = std::chrono::seconds(2);
+  const auto get_state = [](const std::shared_ptr<grpc::Channel>& channel) {
+    return channel ? channel->GetState(/*try_to_connect=*/false) : GRPC_CHANNEL_SHUTDOWN;
+  };
+  const TimePoint now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  if (get_state(channel_) != GRPC_CHANNEL_TRANSIENT_FAILURE) {
+    candidate_ = nullptr;
+    next_renewal_time_ = now + kRenewalInterval;
+  } else if (get_state(candidate_) == GRPC_CHANNEL_READY) {
+    channel_ = std::move(candidate_);
+  } else if (now >= next_renewal_time_ && get_state(candidate_) != GRPC_CHANNEL_CONNECTING) {
+    candidate_ = create_channel_();
+    candidate_->GetState(/*try_to_connect=*/true);
+    next_renewal_time_ = now + kRenewalInterval;
   }
-  return experimental::CreateCustomChannelWithInterceptors(
-      absl::StrCat("dns:///", address), CreateCredentials(security.tls()), CreateArguments(),
-      std::move(interceptors));
+  return channel_;
 }
 
 void SetCallTimeout(grpc::ClientContext& context, Duration timeout) {

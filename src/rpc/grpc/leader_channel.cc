@@ -6,7 +6,6 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
-#include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_status.h"
 #include "rpc/outcome.h"
 #include "util/periodic_thread.h"
@@ -34,9 +33,11 @@ bool MayHaveReachedLeader(const grpc::Status& status) {
   });
 }
 
-// A server that shuts down cancels its calls.
+// A server that shuts down cancels its calls. Controllers never return INTERNAL, but gRPC does if a
+// proxy resets the stream, even after the leader has answered.
 bool IsRetriableOnAnotherController(grpc::StatusCode code) {
-  return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED;
+  return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED ||
+         code == grpc::INTERNAL;
 }
 
 absl::StatusOr<std::unique_ptr<LeaderChannel>> LeaderChannel::Create(
@@ -47,7 +48,8 @@ absl::StatusOr<std::unique_ptr<LeaderChannel>> LeaderChannel::Create(
   auto result = std::make_unique<LeaderChannel>();
   result->addresses_ = controller_addresses;
   for (const std::string& address : controller_addresses) {
-    ASSIGN_OR_RETURN(result->channels_.emplace_back(), CreateGrpcChannel(address, security, role));
+    ASSIGN_OR_RETURN(result->channels_.emplace_back(),
+                     RenewingChannel::Create(address, security, role));
   }
   return result;
 }
@@ -63,7 +65,7 @@ absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, 
       grpc::ClientContext context;
       SetCallTimeout(context, options.request_timeout);
       const std::stop_callback cancel_on_stop(options.stop_token, [&] { context.TryCancel(); });
-      const grpc::Status status = send(channels_[index], context);
+      const grpc::Status status = send(channels_[index]->GetChannel(), context);
       if (!IsRetriableOnAnotherController(status.error_code())) {
         leader_index_ = index;
         const absl::Status result = FromGrpcStatus(status);

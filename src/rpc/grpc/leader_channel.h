@@ -15,6 +15,7 @@
 #include <grpcpp/channel.h>
 #include <grpcpp/client_context.h>
 
+#include "rpc/grpc/grpc_channel.h"
 #include "rpc/security.h"
 #include "util/clock.h"
 #include "util/status_macros.h"
@@ -68,7 +69,7 @@ class LeaderChannel {
   absl::Status SendUntilAnswered(const LeaderCallOptions& options, Sender send);
 
   std::vector<std::string> addresses_;
-  std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  std::vector<std::shared_ptr<RenewingChannel>> channels_;
   std::atomic<size_t> leader_index_ = 0;
 };
 
