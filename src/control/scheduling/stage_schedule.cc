@@ -132,13 +132,16 @@ void StageSchedule::ConfirmMissingInputs(
 }
 
 void StageSchedule::DetectCrashingTasks(absl::FunctionRef<bool(uint64_t)> is_worker_down,
-                                        uint64_t down_worker_count) {
+                                        uint64_t down_worker_count,
+                                        TimePoint oldest_live_worker_time) {
   min_down_worker_count_ = std::min(min_down_worker_count_, down_worker_count);
   const uint64_t death_count = down_worker_count - min_down_worker_count_;
   const auto [task_count, attempt_count] = finished_counts_;
   const uint64_t wasted_percent =
       attempt_count <= task_count ? 0 : 100 * (attempt_count - task_count) / attempt_count;
   for (const auto& [task_index, session_ids] : expired_sessions_) {
+    // Unless some worker has outlived all of these, preemption may simply have ended every worker.
+    if (oldest_live_worker_time > tasks_[task_index].first_expired_start_time) continue;
     const uint64_t crash_count = std::ranges::count_if(session_ids, is_worker_down);
     // A wave of preemptions also ends workers that have not run the task.
     const uint64_t other_death_count = death_count - std::min(death_count, crash_count);
@@ -296,6 +299,8 @@ void StageSchedule::AdvanceTime(TimePoint now) {
   for (const uint64_t attempt_id : expired_ids) {
     const size_t task_index = attempts_.at(attempt_id).task_index;
     expired_sessions_[task_index].insert(attempts_.at(attempt_id).session_id);
+    TimePoint& start_time = tasks_[task_index].first_expired_start_time;
+    start_time = std::min(start_time, attempts_.at(attempt_id).start_time);
     RemoveAttempt(attempt_id, /*has_won=*/false, now);
     HandleLoss(task_index);
   }

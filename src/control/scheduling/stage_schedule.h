@@ -95,9 +95,9 @@ class StageSchedule {
   void ConfirmMissingInputs(absl::FunctionRef<bool(const FailedTask&)> has_untried_worker);
 
   // Fails the schedule if more workers have died during one task than preemption explains.
-  // `down_worker_count` is that of WorkerRegistry.
+  // The last two arguments are those of WorkerRegistry.
   void DetectCrashingTasks(absl::FunctionRef<bool(uint64_t session_id)> is_worker_down,
-                           uint64_t down_worker_count);
+                           uint64_t down_worker_count, TimePoint oldest_live_worker_time);
 
   // In these two, the attempt must be in `attempts()`.
   void RenewLease(uint64_t attempt_id, double cpu_seconds, TimePoint now);
@@ -126,6 +126,8 @@ class StageSchedule {
     uint32_t attempt_count = 0;
     uint32_t loss_count = 0;
     uint32_t throttled_count = 0;
+    // Of the earliest attempt whose lease has expired.
+    TimePoint first_expired_start_time = TimePoint::max();
   };
 
   uint32_t GetThreadCount(size_t task_index) const;

@@ -19,12 +19,14 @@ class StageScheduleTest : public testing::Test {
   }
 
   // Returns the number of attempts whose leases expire before the schedule fails.
-  int ExpireAttemptsUntilFailure(bool do_workers_die, int deaths_per_attempt = 1) {
+  int ExpireAttemptsUntilFailure(bool do_workers_die, int deaths_per_attempt = 1,
+                                 bool has_other_worker = true) {
     int count = 0;
     for (; StartAttempt(); ++count) {
       AdvanceTime(seconds(11));
       schedule_->DetectCrashingTasks([=](uint64_t) { return do_workers_die; },
-                                     do_workers_die ? deaths_per_attempt * (count + 1) : 0);
+                                     do_workers_die ? deaths_per_attempt * (count + 1) : 0,
+                                     has_other_worker ? TimePoint::min() : now_);
     }
     return count;
   }
@@ -178,8 +180,15 @@ TEST_F(StageScheduleTest, TaskMayLoseMoreWorkersIfTheyReturnOrAreOftenPreempted)
 
 TEST_F(StageScheduleTest, AWaveOfPreemptionsAfterACalmPeriodIsNoCrash) {
   CreateSchedule(1, {.task_count = 100, .attempt_count = 100});
-  schedule_->DetectCrashingTasks([](uint64_t) { return false; }, /*down_worker_count=*/0);
+  schedule_->DetectCrashingTasks([](uint64_t) { return false; }, /*down_worker_count=*/0, now_);
   EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true, /*deaths_per_attempt=*/2), 25);
+}
+
+TEST_F(StageScheduleTest, PreemptionsOfTheOnlyWorkerAreNoCrash) {
+  CreateSchedule(1, {.task_count = 100, .attempt_count = 100});
+  EXPECT_EQ(ExpireAttemptsUntilFailure(/*do_workers_die=*/true, /*deaths_per_attempt=*/1,
+                                       /*has_other_worker=*/false),
+            25);
 }
 
 TEST_F(StageScheduleTest, WorkerShutdownReassignsAtOnce) {

@@ -153,11 +153,12 @@ void TaskDispatcher::HandleTick() {
   const std::lock_guard lock(mutex_);
   UpdateTime();
   const uint64_t down_worker_count = workers_.CountDownWorkers(now_);
+  const TimePoint oldest_worker_time = workers_.GetOldestLiveWorkerTime(now_);
   for (StageSchedule* schedule : schedules_) {
     schedule->AdvanceTime(now_);
     schedule->DetectCrashingTasks(
         [this](uint64_t session_id) { return workers_.IsDown(session_id, now_); },
-        down_worker_count);
+        down_worker_count, oldest_worker_time);
   }
   AssignTasks();
   for (const auto* polls : {&polls_, &auxiliary_polls_}) {

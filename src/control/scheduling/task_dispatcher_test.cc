@@ -99,9 +99,13 @@ TEST_F(TaskDispatcherTest, IgnoresDuplicateReportsAndSeparatesWorkersWithOneId) 
 TEST(CrashingTaskTest, FailsItsStageAfterAFewWorkers) {
   constexpr BuildControlOptions kShortLease = {.task_lease = std::chrono::milliseconds(100)};
   TaskDispatcher dispatcher(kShortLease);
-  // Each worker polls once, and is then silent.
+  pb::HeartbeatRequest heartbeat;
+  *heartbeat.mutable_worker() = CreateWorker(UINT64_MAX, "survivor");
+  dispatcher.HandleHeartbeat(heartbeat);
+  // Each other worker polls once, and is then silent.
   uint64_t session_id = 0;
   const auto start_worker = [&](const StageUpdate&) {
+    dispatcher.HandleHeartbeat(heartbeat);
     dispatcher.StartPoll(CreateWorker(++session_id, "worker"), [](const auto&) {}, false);
     return absl::OkStatus();
   };

@@ -42,6 +42,7 @@ void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint n
   if (entry.refuses_tasks) entry.info.set_last_error(worker.error());
   entry.thread_count = entry.refuses_tasks ? 0 : worker.thread_count();
   if (!is_new) return;
+  entry.first_contact_time = now;
   entry.info.set_id(worker.id());
   entry.info.set_host(worker.host());
   entry.info.set_pid(worker.pid());
@@ -134,6 +135,14 @@ uint64_t WorkerRegistry::CountDownWorkers(TimePoint now) const {
   return removed_count_ + std::ranges::count_if(entries_, [&](const auto& session_and_entry) {
            return now >= session_and_entry.second.down_time;
          });
+}
+
+TimePoint WorkerRegistry::GetOldestLiveWorkerTime(TimePoint now) const {
+  TimePoint time = TimePoint::max();
+  for (const auto& [session_id, entry] : entries_) {
+    if (now < entry.down_time) time = std::min(time, entry.first_contact_time);
+  }
+  return time;
 }
 
 void WorkerRegistry::RemoveDownWorkers(TimePoint now) {

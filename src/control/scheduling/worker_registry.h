@@ -26,6 +26,7 @@ class WorkerRegistry {
     uint32_t thread_count = 0;
     // See WorkerIdentity.error.
     bool refuses_tasks = false;
+    TimePoint first_contact_time;
     TimePoint down_time;
     TimePoint quarantine_end_time;
     uint32_t consecutive_failure_count = 0;
@@ -72,6 +73,9 @@ class WorkerRegistry {
 
   // Includes the forgotten ones.
   uint64_t CountDownWorkers(TimePoint now) const;
+
+  // The earliest first contact of a live worker, or TimePoint::max().
+  TimePoint GetOldestLiveWorkerTime(TimePoint now) const;
 
   // Forgets workers that have been down for minutes.
   void RemoveDownWorkers(TimePoint now);
