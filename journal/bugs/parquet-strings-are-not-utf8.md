@@ -6,8 +6,9 @@
 
 **Cause.** An index has one type for strings and bytes, and the output always had strings.
 
-**Fix.** An attribute with such bytes in the first row group is binary. A binary column for every string would have changed all other outputs.
+**Fix.** An attribute with such bytes is binary. A binary column for every string would have changed all other outputs. If the first such
+bytes follow a written row group, the file is rewritten with the binary column. At first the command failed in that case.
 
-**Limits.** If only a later row group has such bytes, the command fails and names JSON Lines. No test has an output of that size.
+**Cost.** One more pass over the output for each such attribute, with space for a second copy. The output must then be a regular file.
 
-**Test.** `test_parquet_output_has_a_binary_column_for_bytes_that_are_not_utf8`.
+**Tests.** `test_parquet_output_has_a_binary_column_for_bytes_that_are_not_utf8` and `ResultWriterTest`.

@@ -17,6 +17,7 @@
 #include <arrow/record_batch.h>
 #include <arrow/table.h>
 #include <arrow/table_builder.h>
+#include <parquet/arrow/reader.h>
 #include <parquet/arrow/writer.h>
 #include <nlohmann/json.hpp>
 
@@ -140,6 +141,7 @@ class ParquetWriter final : public ResultWriter {
     fields.push_back(arrow::field("is_retryable", arrow::boolean()));
     ARROW_ASSIGN_OR_RAISE(rows_, arrow::RecordBatchBuilder::Make(arrow::schema(fields),
                                                                  arrow::default_memory_pool()));
+    path_ = path;
     ARROW_ASSIGN_OR_RAISE(file_, arrow::io::FileOutputStream::Open(path));
     return arrow::Status::OK();
   }
@@ -243,17 +245,52 @@ class ParquetWriter final : public ResultWriter {
     return arrow::Status::OK();
   }
 
-  // The first row group fixes which attributes are binary.
+  // An attribute that has become binary stays so.
   arrow::Result<std::shared_ptr<arrow::Array>> FinishAttributes() {
     ARROW_ASSIGN_OR_RAISE(auto attributes, attributes_->Finish());
-    if (writer_ == nullptr) {
-      attribute_type_ = ChooseStoredType(static_cast<const arrow::StructArray&>(*attributes));
+    if (attribute_type_ != nullptr) {
+      ARROW_ASSIGN_OR_RAISE(attributes, attributes->View(attribute_type_));
     }
-    ARROW_ASSIGN_OR_RAISE(attributes, attributes->View(attribute_type_));
-    if (attributes->ValidateFull().ok()) return attributes;
-    return arrow::Status::Invalid(
-        "an attribute has bytes that are not UTF-8, but its Parquet column began with strings; "
-        "repeat the command with an --output that ends in .jsonl");
+    attribute_type_ = ChooseStoredType(static_cast<const arrow::StructArray&>(*attributes));
+    return attributes->View(attribute_type_);
+  }
+
+  arrow::Status OpenWriter(const arrow::Schema& schema) {
+    const auto properties = parquet::WriterProperties::Builder().disable_dictionary()->build();
+    return parquet::arrow::FileWriter::Open(schema, arrow::default_memory_pool(), file_, properties)
+        .Value(&writer_);
+  }
+
+  // Replaces the file by one with `schema`, which has binary columns in place of some strings.
+  arrow::Status RewriteFile(const std::shared_ptr<arrow::Schema>& schema) {
+    std::error_code error;
+    const std::filesystem::path path = std::filesystem::canonical(path_, error);
+    if (!std::filesystem::is_regular_file(path, error)) {
+      return arrow::Status::Invalid(
+          "an attribute has bytes that are not UTF-8, but its Parquet column began with strings, "
+          "and --output is not a regular file");
+    }
+    ARROW_RETURN_NOT_OK(writer_->Close());
+    ARROW_RETURN_NOT_OK(file_->Close());
+    ARROW_ASSIGN_OR_RAISE(const auto input, arrow::io::ReadableFile::Open(path));
+    ARROW_ASSIGN_OR_RAISE(const auto reader,
+                          parquet::arrow::OpenFile(input, arrow::default_memory_pool()));
+    if (!std::filesystem::remove(path, error)) {
+      return arrow::Status::IOError("cannot replace ", path.string(), ": ", error.message());
+    }
+    ARROW_ASSIGN_OR_RAISE(file_, arrow::io::FileOutputStream::Open(path));
+    ARROW_RETURN_NOT_OK(OpenWriter(*schema));
+    for (int row_group = 0; row_group < reader->num_row_groups(); ++row_group) {
+      ARROW_ASSIGN_OR_RAISE(const auto table, reader->ReadRowGroup(row_group));
+      arrow::ChunkedArrayVector columns = table->columns();
+      for (int column = 0; column < schema->num_fields(); ++column) {
+        ARROW_ASSIGN_OR_RAISE(columns[column],
+                              columns[column]->View(schema->field(column)->type()));
+      }
+      ARROW_RETURN_NOT_OK(
+          writer_->WriteTable(*arrow::Table::Make(schema, columns), table->num_rows()));
+    }
+    return arrow::Status::OK();
   }
 
   arrow::Status WriteRowGroup() {
@@ -270,16 +307,16 @@ class ParquetWriter final : public ResultWriter {
                             batch->AddColumn(batch->num_columns(), "attributes", attributes));
     }
     if (writer_ == nullptr) {
-      const auto properties = parquet::WriterProperties::Builder().disable_dictionary()->build();
-      ARROW_ASSIGN_OR_RAISE(
-          writer_, parquet::arrow::FileWriter::Open(*batch->schema(), arrow::default_memory_pool(),
-                                                    file_, properties));
+      ARROW_RETURN_NOT_OK(OpenWriter(*batch->schema()));
+    } else if (!writer_->schema()->Equals(*batch->schema())) {
+      ARROW_RETURN_NOT_OK(RewriteFile(batch->schema()));
     }
     ARROW_ASSIGN_OR_RAISE(const auto table, arrow::Table::FromRecordBatches({batch}));
     return writer_->WriteTable(*table, table->num_rows());
   }
 
   const ResultFields fields_;
+  std::filesystem::path path_;
   std::unique_ptr<arrow::RecordBatchBuilder> rows_;
   std::unique_ptr<arrow::ArrayBuilder> attributes_;
   // In the file; see ChooseStoredType.
