@@ -84,6 +84,12 @@ def test_error_after_a_possible_change_is_an_unknown_outcome(get_error, command,
     assert "request_id" in message.replace("-", "_")
 
 
+@pytest.mark.parametrize("get_error", [get_cli_error, get_python_error])
+def test_reset_stream_is_an_unknown_outcome(get_error):
+    with run_fake_controller([grpc.StatusCode.INTERNAL, grpc.StatusCode.NOT_FOUND]) as address:
+        assert UNKNOWN_OUTCOME in get_error("allow", [address])
+
+
 def test_followers_and_stopped_controllers_leave_a_refusal_definite(start_cluster):
     cluster = start_cluster(
         nodes=1, workers=0, controllers=2, settings={"controller.leader_ttl_s": 600}
