@@ -215,8 +215,9 @@ std::vector<std::shared_ptr<grpc::Channel>> CatalogSync::ListLiveChannels() {
   for (const auto& [node_id, link] : links_) {
     if (link.channel == nullptr) continue;
     const std::shared_ptr<grpc::Channel> channel = link.channel->GetChannel();
-    if (channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY)
+    if (channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY) {
       channels.push_back(channel);
+    }
   }
   return channels;
 }

@@ -83,8 +83,9 @@ absl::StatusOr<std::function<std::shared_ptr<grpc::Channel>()>> CreateChannelFac
       [target = absl::StrCat("dns:///", address), credentials = CreateCredentials(security.tls()),
        token = role ? std::string(security.GetToken(*role)) : ""] {
         std::vector<std::unique_ptr<experimental::ClientInterceptorFactoryInterface>> interceptors;
-        if (!token.empty())
+        if (!token.empty()) {
           interceptors.push_back(std::make_unique<TokenInterceptorFactory>(token));
+        }
         return experimental::CreateCustomChannelWithInterceptors(
             target, credentials, CreateArguments(), std::move(interceptors));
       };
