@@ -106,7 +106,7 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
       RETURN_IF_ERROR(builder.AddTypeKey(MakeKeyOfType(type)));
     }
     pb::AttributeColumn& column = *columns.Add();
-    ASSIGN_OR_RETURN(column, builder.BuildColumn());
+    ASSIGN_OR_RETURN(column, builder.BuildColumn(context.layout().vector_count()));
     if (const auto type = declared_types.find(column.name());
         type != declared_types.end() && type->second != GetColumnType(column)) {
       return absl::InvalidArgumentError(absl::StrFormat(

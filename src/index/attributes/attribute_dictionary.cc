@@ -208,7 +208,23 @@ void DictionaryBuilder::AddToRange(std::string_view key) {
 void DictionaryBuilder::AddLongList(std::string_view key, size_t element_count) {
   if (element_count <= slot_count_ || !long_lists_[element_count].emplace(key).second) return;
   long_element_count_ += element_count;
-  while (long_element_count_ > kMaxLongListElementCount) RaiseSlotCount(long_lists_.begin()->first);
+  ++long_list_count_;
+  while (long_element_count_ > kMaxLongListElementCount && long_list_count_ > kMaxLongListCount) {
+    RaiseSlotCount(long_lists_.begin()->first);
+  }
+}
+
+// Every query reads the slots, but a larger dictionary takes RAM and slows filters on the column.
+size_t DictionaryBuilder::ChooseSlotCount(uint64_t row_count) const {
+  size_t slot_count = slot_count_;
+  size_t element_count = long_element_count_;
+  for (const auto& [list_size, keys] : long_lists_) {
+    if (element_count <= kMaxLongListElementCount) break;
+    slot_count = list_size;
+    element_count -= list_size * keys.size();
+  }
+  const uint64_t stored_code_count = row_count * slot_count_ + long_element_count_;
+  return row_count * slot_count < 2 * stored_code_count ? slot_count : slot_count_;
 }
 
 void DictionaryBuilder::RaiseSlotCount(size_t slot_count) {
@@ -216,6 +232,7 @@ void DictionaryBuilder::RaiseSlotCount(size_t slot_count) {
   while (!long_lists_.empty() && long_lists_.begin()->first <= slot_count_) {
     const auto lists = long_lists_.extract(long_lists_.begin());
     long_element_count_ -= lists.key() * lists.mapped().size();
+    long_list_count_ -= lists.mapped().size();
   }
 }
 
@@ -223,7 +240,7 @@ absl::Status DictionaryBuilder::CreateError(std::string_view problem) const {
   return absl::InvalidArgumentError(absl::StrFormat("attribute '%s' %s", name_, problem));
 }
 
-pb::AttributeColumn DictionaryBuilder::ExportKeys() const {
+pb::AttributeColumn DictionaryBuilder::ExportKeys(size_t slot_count) const {
   pb::AttributeColumn column;
   column.set_name(name_);
   column.set_has_nulls(has_nulls_);
@@ -231,8 +248,9 @@ pb::AttributeColumn DictionaryBuilder::ExportKeys() const {
   column.set_range_step(range_step_);
   column.mutable_keys()->Add(keys_.begin(), keys_.end());
   if (GetScalarKeyType(column) == KeyType::kFloat) column.set_decimal_scale(decimal_scale_);
-  if (IsListType(type_)) column.mutable_list_values()->set_slot_count(slot_count_);
+  if (IsListType(type_)) column.mutable_list_values()->set_slot_count(slot_count);
   for (const auto& [element_count, keys] : long_lists_) {
+    if (element_count <= slot_count) continue;
     column.mutable_list_values()->mutable_keys()->Add(keys.begin(), keys.end());
   }
   return column;
@@ -262,14 +280,14 @@ absl::Status DictionaryBuilder::ImportKeys(const pb::AttributeColumn& exported) 
   return absl::OkStatus();
 }
 
-absl::StatusOr<pb::AttributeColumn> DictionaryBuilder::BuildColumn() const {
+absl::StatusOr<pb::AttributeColumn> DictionaryBuilder::BuildColumn(uint64_t row_count) const {
   if (keys_.empty()) {
     return CreateError(
         absl::StrFormat("is null or %s in every row; check --attribute-columns, or pass its type "
                         "with --attribute-types",
                         IsListType(type_) ? "an empty list" : "missing"));
   }
-  pb::AttributeColumn column = ExportKeys();
+  pb::AttributeColumn column = ExportKeys(ChooseSlotCount(row_count));
   column.set_max_code(keys_.size());
   if (IsNumericType(GetScalarKeyType(column)) && !ChooseRange(column)) {
     return CreateError("spans all 64-bit integers, which leaves no code for null");

@@ -22,8 +22,11 @@ using AttributeColumns = google::protobuf::RepeatedPtrField<pb::AttributeColumn>
 
 // Every node holds the dictionaries. A column of numbers or times with more values needs none.
 inline constexpr size_t kMaxDictionarySize = 100'000;
-// The limit of pb::ListValues::elements, which determines `slot_count`.
+// The limit of pb::ListValues::elements, which determines `slot_count`. Up to kMaxLongListCount
+// lists may exceed it if slots for them would stay mostly empty. They take at most 64 MiB on every
+// node.
 inline constexpr size_t kMaxLongListElementCount = 200'000;
+inline constexpr size_t kMaxLongListCount = 16'384;
 
 inline bool HasValueLists(const pb::AttributeColumn& column) { return column.lists_per_band() > 0; }
 inline bool IsListColumn(const pb::AttributeColumn& column) { return column.has_list_values(); }
@@ -51,11 +54,11 @@ class DictionaryBuilder {
   absl::Status AddTypeKey(std::string_view key);
 
   // Combine the builders of several tasks.
-  pb::AttributeColumn ExportKeys() const;
+  pb::AttributeColumn ExportKeys() const { return ExportKeys(slot_count_); }
   absl::Status ImportKeys(const pb::AttributeColumn& exported);
 
-  // Fails unless HasValues.
-  absl::StatusOr<pb::AttributeColumn> BuildColumn() const;
+  // Fails unless HasValues. The index's `row_count` affects only the slots of lists.
+  absl::StatusOr<pb::AttributeColumn> BuildColumn(uint64_t row_count = 0) const;
 
   // Whether a key other than a null or an empty list has been added.
   bool HasValues() const { return !keys_.empty(); }
@@ -69,6 +72,8 @@ class DictionaryBuilder {
   void AddToRange(std::string_view key);
   void AddLongList(std::string_view key, size_t element_count);
   void RaiseSlotCount(size_t slot_count);
+  size_t ChooseSlotCount(uint64_t row_count) const;
+  pb::AttributeColumn ExportKeys(size_t slot_count) const;
   absl::Status CreateError(std::string_view problem) const;
 
   std::string name_;
@@ -88,6 +93,7 @@ class DictionaryBuilder {
   // The distinct lists of each size above `slot_count_`, and the sum of their sizes.
   std::map<size_t, absl::btree_set<std::string>> long_lists_;
   size_t long_element_count_ = 0;
+  size_t long_list_count_ = 0;
 };
 
 // Returns the number of codes whose keys sort before `key`, which has their type.

@@ -25,9 +25,9 @@ pb::AttributeColumn BuildColumn(const std::function<std::string(int row)>& make_
     EXPECT_OK(parts[row < kRowCount / 5 ? 1 : 0].AddKey(key));
   }
   for (const DictionaryBuilder& part : parts) EXPECT_OK(merged.ImportKeys(part.ExportKeys()));
-  EXPECT_TRUE(merged.BuildColumn()->SerializeAsString() ==
-              whole.BuildColumn()->SerializeAsString());
-  return *whole.BuildColumn();
+  EXPECT_TRUE(merged.BuildColumn(kRowCount)->SerializeAsString() ==
+              whole.BuildColumn(kRowCount)->SerializeAsString());
+  return *whole.BuildColumn(kRowCount);
 }
 
 TEST(DictionaryBuilderTest, RangesAreExactAndTakeOnlyTheBitsOfTheirValues) {
@@ -65,6 +65,23 @@ TEST(DictionaryBuilderTest, RareLongListsDoNotWidenTheEntries) {
   });
   EXPECT_EQ(column.list_values().slot_count(), 3);
   EXPECT_EQ(column.list_values().list_ends_size(), kRowCount / 1000);
+}
+
+TEST(DictionaryBuilderTest, LongListsExceedTheElementLimitOnlyIfThatHalvesTheCodes) {
+  Random random(1);
+  const auto get_slot_count = [&](size_t list_size, size_t long_list_size, int long_list_interval) {
+    const pb::AttributeColumn column = BuildColumn([&](int row) {
+      std::vector<std::string> elements(row % long_list_interval == 0 ? long_list_size : list_size);
+      for (std::string& key : elements) {
+        key = MakeIntegerKey(static_cast<int64_t>(random.NextBelow(5000)));
+      }
+      return *MakeListKey(elements);
+    });
+    return column.list_values().slot_count();
+  };
+  EXPECT_EQ(get_slot_count(2, kMaxAttributeListSize, /*long_list_interval=*/100), 2);
+  EXPECT_EQ(get_slot_count(12, 20, /*long_list_interval=*/20), 20);
+  EXPECT_EQ(get_slot_count(2, 20, /*long_list_interval=*/10), 20);
 }
 
 TEST(KeyConversionTest, OnlyExactConversionsSucceed) {
