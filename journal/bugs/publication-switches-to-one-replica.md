@@ -17,11 +17,18 @@ In one run each, the outage then had no refused query, and the publication finis
 the pointer moved with 4 of 4 replicas; 3 of 17,868 queries were refused, none near the switch.
 
 **Cost.** Such a publication takes longer: 55 s with the added node. A stuck minority is still left behind, so the remaining nodes need the
-capacity for all queries, as after a failure. A shard whose other replicas are on stuck nodes, as with one of two nodes, then has a single replica.
+capacity for all queries, as after a failure.
 
-**Open.** Another tester (a model) found two ways past the wait while half of the nodes cannot reach the store. No fix was tried.
+**Two ways past the wait.** Another tester (a model) found them while half of the nodes could not reach the store.
 
-- A `drain` assigns further replicas of the served version, so `CountReadyNodes` omits nodes that still serve it.
-- A canary or standby version has no straggler timeout, so a single pause of an unfinished node moves the pointer.
+- A `drain` assigned further replicas of the served version, so nodes that still served it counted as unready. A node now
+  counts if it has any ready replica of it.
+- A short pause of the unfinished nodes moved the pointer at once. While a node that the publication has waited for is
+  down, the straggler timeout now applies, also to a canary or standby version.
 
-**Test.** `LoadedMajorityTest`, whose `KnownIssue` cases are expected failures.
+**A single replica.** A shard whose other replica was on a straggler was published with one. Unless the served version has
+such a shard too, that replica now moves to a finished node first, and the switch waits for it for one more straggler timeout.
+If no node can take it, as with one of two nodes, the version is still published: a refusal would let one node stop all
+compactions, and so all writes.
+
+**Tests.** `LoadedMajorityTest` and `ReconcilerTest.TheShardsOfAStragglerGetASecondReplicaBeforeTheSwitch`.

@@ -129,17 +129,26 @@ absl::Status PlacePendingVersion(std::span<pb::IndexRecord> indexes, pb::IndexRe
   return try_placement(kMinStandbyReplicaCount);
 }
 
-// Moves one replica of each missing shard to a node that has finished loading. The first replica
-// continues, since its node may only be slow. Returns an error for a shard that fits nowhere else
-// and whose nodes all report errors.
-absl::Status MoveMissingShards(pb::IndexRecord& index, uint64_t version,
-                               const LoadingProgress& progress, uint32_t replica_count,
-                               PlacementNodes& nodes) {
+// Calls `move_replicas` with a placer that chooses only nodes that have finished loading.
+absl::Status MoveToFinishedNodes(const LoadingProgress& progress, uint32_t replica_count,
+                                 PlacementNodes& nodes,
+                                 absl::FunctionRef<absl::Status(Placer&)> move_replicas) {
   PlacementNodes target_nodes = nodes;
   for (const auto& [node_id, error] : progress.unfinished_nodes) {
     target_nodes.at(node_id).is_available = false;
   }
   Placer placer(replica_count, target_nodes);
+  RETURN_IF_ERROR(move_replicas(placer));
+  for (auto& [node_id, node] : target_nodes) node.is_available = nodes.at(node_id).is_available;
+  nodes = std::move(target_nodes);
+  return absl::OkStatus();
+}
+
+// Moves one replica of each missing shard to a node that has finished loading. The first replica
+// continues, since its node may only be slow. Returns an error for a shard that fits nowhere else
+// and whose nodes all report errors.
+absl::Status MoveMissingShards(pb::IndexRecord& index, uint64_t version,
+                               const LoadingProgress& progress, Placer& placer) {
   const std::vector<pb::ShardPlacement*> shards = FindPlacements(index, version);
   for (const uint64_t shard_id : progress.missing_shard_ids) {
     pb::ShardPlacement& shard = index.mutable_placements()->at(shard_id);
@@ -159,9 +168,69 @@ absl::Status MoveMissingShards(pb::IndexRecord& index, uint64_t version,
         absl::StrCat("the nodes of a shard cannot load it, and no other node has the drive space: ",
                      failure.message()));
   }
-  for (auto& [node_id, node] : target_nodes) node.is_available = nodes.at(node_id).is_available;
-  nodes = std::move(target_nodes);
   return absl::OkStatus();
+}
+
+std::vector<std::string> ListReadyReplicas(const pb::IndexRecord& index, uint64_t version,
+                                           uint64_t shard_id, const Catalog& catalog) {
+  const auto placement = index.placements().find(shard_id);
+  if (placement == index.placements().end()) return {};
+  std::vector<std::string> node_ids = ListReplicaNodes(placement->second);
+  std::erase_if(node_ids, [&](const std::string& node_id) {
+    return !catalog.IsReplicaReady(node_id, index, GetManifestId(index, version), shard_id);
+  });
+  return node_ids;
+}
+
+// The version whose queries a switch to the pending `version` takes over, or 0.
+uint64_t FindReplacedVersion(const pb::IndexRecord& index, uint64_t version) {
+  const pb::TagRecord& tag = index.tags().at(index.versions().at(version).summary().model_tag());
+  return tag.is_pending_canary() ? 0 : tag.current_version();
+}
+
+// The shards of the pending `version` that have a single ready replica, if the served version has
+// no such shard.
+std::vector<uint64_t> ListSingleReplicaShards(const pb::IndexRecord& index, uint64_t version,
+                                              const Catalog& catalog) {
+  const auto list_shards = [&](uint64_t listed_version) {
+    std::vector<uint64_t> shard_ids = ListShardIds(index, listed_version);
+    std::erase_if(shard_ids, [&](uint64_t shard_id) {
+      return ListReadyReplicas(index, listed_version, shard_id, catalog).size() > 1;
+    });
+    return shard_ids;
+  };
+  const uint64_t served_version = FindReplacedVersion(index, version);
+  if (served_version == 0 || !list_shards(served_version).empty()) return {};
+  return list_shards(version);
+}
+
+// Moves one replica of each of `shard_ids` that is not ready. Fails if none could be moved.
+absl::Status MoveUnreadyReplicas(pb::IndexRecord& index, uint64_t version,
+                                 std::span<const uint64_t> shard_ids, const Catalog& catalog,
+                                 Placer& placer) {
+  const std::vector<pb::ShardPlacement*> shards = FindPlacements(index, version);
+  bool has_moved = false;
+  for (const uint64_t shard_id : shard_ids) {
+    pb::ShardPlacement& shard = index.mutable_placements()->at(shard_id);
+    const auto source = std::ranges::find_if(shard.nodes(), [&](const std::string& node_id) {
+      return !catalog.IsReplicaReady(node_id, index, GetManifestId(index, version), shard_id);
+    });
+    if (source == shard.nodes().end()) continue;
+    const NodeIdList previous_nodes = shard.nodes();
+    placer.ReplaceReplica(shards, shard, std::string(*source));
+    has_moved |= !std::ranges::equal(shard.nodes(), previous_nodes);
+  }
+  return has_moved ? absl::OkStatus() : absl::ResourceExhaustedError("no node can take a replica");
+}
+
+// The nodes that answer queries of `version` from at least one shard.
+size_t CountServingNodes(const pb::IndexRecord& index, uint64_t version, const Catalog& catalog) {
+  std::set<std::string> node_ids;
+  for (const uint64_t shard_id : ListShardIds(index, version)) {
+    const std::vector<std::string> replicas = ListReadyReplicas(index, version, shard_id, catalog);
+    node_ids.insert(replicas.begin(), replicas.end());
+  }
+  return node_ids.size();
 }
 
 // The available nodes that have shards of `version` and have loaded all of them.
@@ -177,14 +246,14 @@ size_t CountReadyNodes(const pb::IndexRecord& index, uint64_t version, const Cat
 // single node or a minority is unfinished.
 bool MustWaitForMajority(const pb::IndexRecord& index, uint64_t version,
                          const LoadingProgress& progress, const Catalog& catalog) {
-  const pb::TagRecord& tag = index.tags().at(index.versions().at(version).summary().model_tag());
-  if (tag.current_version() == 0 || tag.is_pending_canary()) return false;
+  const uint64_t served_version = FindReplacedVersion(index, version);
+  if (served_version == 0) return false;
   const size_t available_count = std::ranges::count_if(
       catalog.nodes, [&](const auto& entry) { return catalog.IsNodeAvailable(entry.first); });
   const size_t unfinished_count = progress.unfinished_nodes.size();
   return unfinished_count > 1 && 2 * unfinished_count >= available_count &&
          CountReadyNodes(index, version, catalog) <
-             CountReadyNodes(index, tag.current_version(), catalog);
+             CountServingNodes(index, served_version, catalog);
 }
 
 bool HaveUnfinishedNodesFailed(const pb::IndexRecord& index, uint64_t version,
@@ -370,6 +439,10 @@ void Reconciler::AdvanceLoading(pb::IndexRecord& index, uint64_t version, const 
   } else if (progress.has_every_shard && quorum_status.ok() &&
              MustWaitForMajority(index, version, progress, catalog)) {
     timer.deadline = TimePoint::max();
+    timer.awaited_nodes.clear();
+    for (const auto& [node_id, error] : progress.unfinished_nodes) {
+      timer.awaited_nodes.push_back(node_id);
+    }
     timer.majority_deadline = std::min(timer.majority_deadline,
                                        now + kMajorityTimeoutFactor * (straggler_deadline - now));
     if (now >= timer.majority_deadline ||
@@ -380,7 +453,21 @@ void Reconciler::AdvanceLoading(pb::IndexRecord& index, uint64_t version, const 
     timer.deadline = std::min(timer.deadline, straggler_deadline);
     if (!quorum_status.ok()) {
       if (now >= timer.deadline) RefusePublication(index, version, quorum_status);
-    } else if (progress.has_every_node || now >= timer.deadline) {
+      return;
+    }
+    const auto is_available = [&](const std::string& id) { return catalog.IsNodeAvailable(id); };
+    const bool has_every_node =
+        progress.has_every_node && std::ranges::all_of(timer.awaited_nodes, is_available);
+    if (!has_every_node && now < timer.deadline) return;
+    const std::vector<uint64_t> shard_ids = ListSingleReplicaShards(index, version, catalog);
+    if (!shard_ids.empty() && !timer.second_replica_deadline) {
+      const absl::Status status =
+          MoveToFinishedNodes(progress, options_.replica_count, nodes, [&](Placer& placer) {
+            return MoveUnreadyReplicas(index, version, shard_ids, catalog, placer);
+          });
+      timer.second_replica_deadline = status.ok() ? straggler_deadline : now;
+    }
+    if (shard_ids.empty() || now >= *timer.second_replica_deadline) {
       CompletePublication(index, version);
     }
   } else if (progress.has_finished_majority) {
@@ -389,8 +476,9 @@ void Reconciler::AdvanceLoading(pb::IndexRecord& index, uint64_t version, const 
     timer.move_deadline = straggler_deadline;
     // The switch does not wait for the same nodes again.
     timer.deadline = now;
-    const absl::Status status =
-        MoveMissingShards(index, version, progress, options_.replica_count, nodes);
+    const absl::Status status = MoveToFinishedNodes(
+        progress, options_.replica_count, nodes,
+        [&](Placer& placer) { return MoveMissingShards(index, version, progress, placer); });
     if (!status.ok()) RefusePublication(index, version, status);
   }
 }

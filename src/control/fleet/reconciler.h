@@ -42,6 +42,10 @@ class Reconciler {
     TimePoint move_deadline = TimePoint::max();
     // When a version that has every shard is refused if a majority has still not loaded it.
     TimePoint majority_deadline = TimePoint::max();
+    // That majority. While one of them is down, the switch still waits until `deadline`.
+    std::vector<std::string> awaited_nodes;
+    // When waiting ends for the replicas that were moved so that no shard has a single one.
+    std::optional<TimePoint> second_replica_deadline;
   };
   using PublicationTimers = std::map<std::pair<std::string, uint64_t>, PublicationTimer>;
 

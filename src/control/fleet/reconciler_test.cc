@@ -317,8 +317,7 @@ TEST_F(LoadedMajorityTest, AVersionWithAsManyNodesAsTheServedOneNeedsNoMajority)
   EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
-// An expected failure; see the README. Version 1 should stay current.
-TEST_F(LoadedMajorityTest, KnownIssueAnUnloadedReplicaOfTheServedVersionEndsTheWait) {
+TEST_F(LoadedMajorityTest, AnUnloadedReplicaOfTheServedVersionDoesNotEndTheWait) {
   ASSERT_OK(PublishManually(2));
   // Each node still has the manifest and three of the four shards.
   for (const std::string& node_id : stalled_nodes_) {
@@ -326,17 +325,33 @@ TEST_F(LoadedMajorityTest, KnownIssueAnUnloadedReplicaOfTheServedVersionEndsTheW
   }
   RunRound();
   RunRound(options_.straggler_timeout);
-  EXPECT_EQ(GetCurrentVersion(), 2);
+  EXPECT_EQ(GetCurrentVersion(), 1);
 }
 
-// An expected failure; see the README. Version 1 should stay current.
-TEST_F(LoadedMajorityTest, KnownIssueAShortOutagePublishesACanaryWithoutAMajority) {
+TEST_F(LoadedMajorityTest, AShortOutagePublishesNoCanaryWithoutAMajority) {
   ASSERT_OK(PublishInMode(2, v1::PUBLISH_MODE_LOAD));
   RunRound(options_.straggler_timeout);
   ASSERT_OK(PublishManually(2));
   for (const char* node_id : {"b", "c", "d"}) KillNode(node_id);
   RunRound();
-  EXPECT_EQ(GetCurrentVersion(), 2);
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  for (const char* node_id : {"b", "c", "d"}) AddNode(node_id);
+  RunRound(options_.straggler_timeout);
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, TheShardsOfAStragglerGetASecondReplicaBeforeTheSwitch) {
+  PublishVersions(1);
+  stalled_nodes_ = {"c"};
+  ASSERT_OK(PublishManually(RegisterVersion()));
+  RunRound(options_.straggler_timeout);
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  RunRound();
+  ASSERT_EQ(GetCurrentVersion(), 2);
+  const v1::IndexInfo info = DescribeIndex(index_, catalog_);
+  for (const v1::ShardInfo& shard : info.versions(1).shards()) {
+    EXPECT_THAT(shard.ready_nodes(), SizeIs(2));
+  }
 }
 
 TEST_F(ReconcilerTest, ADrainingNodeKeepsItsReplicasWhileTheOthersCannotAnswer) {
