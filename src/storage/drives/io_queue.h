@@ -32,7 +32,7 @@ class IoQueue {
   // Submits the added reads and appends the finished ones to `completions`, without waiting.
   virtual void Poll(std::vector<IoCompletion>& completions) = 0;
 
-  // Whether Poll does wait while a device's request queue is full.
+  // Whether a read occupies a thread while its device's request queue is full.
   virtual bool BlocksOnFullDevice() const { return false; }
 };
 
