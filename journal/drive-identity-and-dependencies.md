@@ -14,7 +14,7 @@ The stripes of a drive that is not found get new space, and a repair now copies 
 It used to copy the whole batch, which spans all drives.
 
 Refusing every missing file would need an operator whenever a cloud machine returns with blank local drives. The node records
-mount points instead, and refuses only below one that is gone. That cannot cover the first start.
+mount points instead, and refuses only below one that is gone. The first start [needs other evidence](bugs/unmounted-drive-at-first-start.md).
 
 ## Readiness
 

@@ -94,7 +94,7 @@ the last at a load average of 109. In the run of 6.3 s, popular queries made the
 No healthy drive was excluded in 45 runs, of which 9 had no fault: 5 to 50 queries/s, an overload, and a hot
 item. Replayed over their 2,339 windows, the new rule's highest count on a healthy drive was 0.5 of the 4 that
 exclude it. Real SSDs were not measured. Two cases remain with the stall detector alone: a drive that is both
-slow and always hot, and one whose reads never return, until the kernel fails them.
+[slow and always hot](bugs/slow-hot-drive-stays-in-service.md), which was fixed later, and one whose reads never return, until the kernel fails them.
 
 ## A test of two paused replicas
 

@@ -1,6 +1,7 @@
 #include "serve/state/drive_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -23,21 +24,25 @@ constexpr double kSparseWindowWeight = 0.5;
 constexpr double kMaxSlowWindowCount = 4;
 constexpr double kSlowLatencyRatio = 8;
 constexpr double kMinSlowLatencySeconds = 0.005;
-// A drive with more reads than this multiple of the median is queueing hot lists, not failing.
+// A drive with more reads than this multiple of the median may be queueing hot lists.
 constexpr double kHotReadRatio = 1.5;
+// Below this utilization, queueing at most doubles a read's latency.
+constexpr double kMaxUnqueuedUtilization = 0.5;
 
 struct Activity {
   double read_count = 0;
   // Includes the reads that were dropped before they were issued.
   double requested_count = 0;
   double mean_latency_seconds = 0;
+  double bytes_read = 0;
 };
 
 Activity ComputeActivity(const DriveStatistics& start, const DriveStatistics& end) {
   const double read_count = end.read_count - start.read_count;
   const double dropped_count = end.dropped_read_count - start.dropped_read_count;
   return {read_count, read_count + dropped_count,
-          ToSeconds(end.total_read_latency - start.total_read_latency) / std::max(read_count, 1.0)};
+          ToSeconds(end.total_read_latency - start.total_read_latency) / std::max(read_count, 1.0),
+          static_cast<double>(end.bytes_read - start.bytes_read)};
 }
 
 // Returns the median counts of all drives, and the median latency of those that were read.
@@ -50,18 +55,30 @@ Activity ComputeMedianActivity(std::vector<Activity> activities) {
   const double read_count = compute_median(&Activity::read_count);
   if (read_count == 0) return {};
   const double requested_count = compute_median(&Activity::requested_count);
+  const double bytes_read = compute_median(&Activity::bytes_read);
   std::erase_if(activities, [](const Activity& activity) { return activity.read_count == 0; });
-  return {read_count, requested_count, compute_median(&Activity::mean_latency_seconds)};
+  return {read_count, requested_count, compute_median(&Activity::mean_latency_seconds), bytes_read};
 }
 
-bool IsSlow(const Activity& activity, const Activity& median) {
+bool IsSlow(const Activity& activity, const Activity& median, double window_seconds) {
+  double max_latency_ratio = kSlowLatencyRatio;
   // In a sparse window, the counts differ by chance.
-  const bool is_hot =
-      activity.requested_count > kHotReadRatio * std::max(median.requested_count, kDenseReadCount);
-  const double max_latency_seconds =
-      std::max(kSlowLatencyRatio * median.mean_latency_seconds, kMinSlowLatencySeconds);
-  return !is_hot &&
-         (activity.read_count == 0 || activity.mean_latency_seconds > max_latency_seconds);
+  const double read_ratio =
+      activity.requested_count / std::max(median.requested_count, kDenseReadCount);
+  if (read_ratio > kHotReadRatio) {
+    // A healthy drive is busy with a read for at most the median drive's latency. If even that
+    // leaves it mostly idle, its queue is not the cause.
+    const double work_ratio = std::max(activity.read_count / median.read_count,
+                                       activity.bytes_read / std::max(median.bytes_read, 1.0));
+    const double busy_seconds = work_ratio * median.read_count * median.mean_latency_seconds;
+    if (busy_seconds > kMaxUnqueuedUtilization * window_seconds) return false;
+    // Each query then has that many times the reads on it, and waits for them.
+    max_latency_ratio = std::max(max_latency_ratio,
+                                 std::max(read_ratio, work_ratio) / (1 - kMaxUnqueuedUtilization));
+  }
+  return activity.read_count == 0 ||
+         activity.mean_latency_seconds >
+             std::max(max_latency_ratio * median.mean_latency_seconds, kMinSlowLatencySeconds);
 }
 
 }  // namespace
@@ -134,15 +151,16 @@ std::vector<uint32_t> DriveMonitor::FindSlowDrives(std::span<const DriveStatisti
   const Activity median = ComputeMedianActivity(activities);
   if (median.read_count == 0) return {};
   const double window_weight = median.read_count < kDenseReadCount ? kSparseWindowWeight : 1;
-  latency_window_start_ = now;
+  const double window_seconds = ToSeconds(now - std::exchange(latency_window_start_, now));
 
   std::vector<uint32_t> suspects;
   for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
     DriveHealth& health = drives_[drive];
     health.statistics = statistics[drive];
     if (activities[drive].requested_count == 0) continue;
-    health.slow_window_count =
-        IsSlow(activities[drive], median) ? health.slow_window_count + window_weight : 0;
+    health.slow_window_count = IsSlow(activities[drive], median, window_seconds)
+                                   ? health.slow_window_count + window_weight
+                                   : 0;
     if (health.slow_window_count >= kMaxSlowWindowCount) suspects.push_back(drive);
   }
   return suspects;

@@ -114,6 +114,23 @@ TEST_F(DriveMonitorTest, KeepsAHotDriveAndAnIdleDrive) {
   EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
 }
 
+TEST_F(DriveMonitorTest, ExcludesAHotDriveWhoseReadsAreTooFewToExplainItsLatency) {
+  other_activity_.read_count = 100;
+  AddSamples(4, 1, {.read_count = 500, .latency = milliseconds(30)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+}
+
+TEST_F(DriveMonitorTest, ExcludesAHotDriveThatDropsMostReadsAtALowThroughput) {
+  AddSamples(4, 1, {.read_count = 100, .latency = milliseconds(15), .dropped_read_count = 4000});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+}
+
+TEST_F(DriveMonitorTest, KeepsAHotDriveWhoseReadsArriveInBursts) {
+  other_activity_.read_count = 40;
+  AddSamples(10, 1, {.read_count = 800, .latency = milliseconds(10)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
 TEST_F(DriveMonitorTest, KeepsAllDrivesWhenMostMisbehave) {
   AddSamples(10, 12, {.latency = milliseconds(50)});
   AddSamples(10, 5, {.latency = milliseconds(50)});

@@ -69,7 +69,7 @@ struct DriveArray::Transfer {
 absl::StatusOr<std::unique_ptr<DriveArray>> DriveArray::Open(
     const DriveArrayOptions& options, const std::filesystem::path& mount_record_path) {
   if (options.paths.empty()) return absl::InvalidArgumentError("no drive paths are configured");
-  const MountRecord mounts(mount_record_path);
+  const MountRecord mounts(mount_record_path, options.paths);
   std::vector<std::unique_ptr<Drive>> drives;
   std::set<std::filesystem::path> open_paths;
   for (const std::filesystem::path& path : options.paths) {
