@@ -66,6 +66,26 @@ def test_added_nodes_that_cannot_be_reached_get_no_replica(start_cluster, datase
     assert "does not answer the controller at 127.0.0.2" in index.get_node("node3").errors[0]
 
 
+def test_added_nodes_with_an_unreachable_native_port_get_no_replica(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, settings=SETTINGS, **OPTIONS)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 6000))
+    added_nodes = ["node3", "node4", "node5"]
+    cluster.start(nodes=6, only=["node0"])
+    for name in added_nodes:
+        path = cluster.directory / name / "config.toml"
+        address = cluster.read_config(name)["node"]["native_address"]
+        text = path.read_text().replace(address, address.replace("127.0.0.1", "127.0.0.2"))
+        path.write_text(text.replace("[node]", "[node]\nadvertised_host = '127.0.0.1'"))
+    cluster.restart(*added_nodes, wait=False)
+    wait_until(
+        lambda: all("holds a serving lease" in cluster.read_log(name) for name in added_nodes)
+    )
+    index.build_version(shard_overlap=1)
+    assert list_assigned_nodes(index) == {"node0", "node1", "node2"}
+    index.wait_for_node_state("node3", "LOADING")
+    wait_until(lambda: "cannot connect" in str(index.get_node("node3").errors))
+
+
 def test_replaced_node_restores_the_majority_when_it_returns(start_cluster, dataset):
     settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
     cluster = start_cluster(nodes=3, settings=settings, **OPTIONS)

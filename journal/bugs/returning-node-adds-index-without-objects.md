@@ -16,7 +16,9 @@ A tester of it (a model) also showed that retries moved `restore_unix_ms` past t
 That time is now derived from the term.
 
 **Remaining.** The nodes have the record until the leader's next term has unpublished it. If the store is unavailable at that moment, or the
-restore [was not detected](restored-backup-reuses-counters.md), the index stays published until `unpublish` or `drop`.
+restore [was not detected](restored-backup-reuses-counters.md), the index stays published until `unpublish` or `drop`. That is intended, since nothing
+is deleted while etcd and the store disagree. `status` names the damaged version and the next step, and an index that no node can load
+[no longer fails their health checks](../replica-readiness.md).
 
 **Test.** `test_returning_node_publishes_an_index_only_if_the_restored_store_has_it`.
 `test_retried_recovery_does_not_move_the_restore_time_past_its_term` covers the time of the restore.

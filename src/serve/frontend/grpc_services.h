@@ -10,6 +10,7 @@
 #include "serve/audit/traffic_sampler.h"
 #include "serve/state/node_catalog.h"
 #include "serve/state/node_state.h"
+#include "serve/state/peer_probe.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -82,10 +83,24 @@ class CatalogSyncService final : public pb::CatalogSyncService::Service {
         });
   }
 
+  grpc::Status ProbePeer(grpc::ServerContext* context, const pb::ProbePeerRequest* request,
+                         pb::ProbePeerResponse* response) override {
+    return AnswerClusterCall(security_, *context, *response,
+                             [&]() -> absl::StatusOr<pb::ProbePeerResponse> {
+                               ASSIGN_OR_RETURN(const NodeState* state, GetState());
+                               return AnswerPeerProbe(*state, security_, *request);
+                             });
+  }
+
  private:
-  absl::StatusOr<NodeCatalog*> GetCatalog() const {
-    if (NodeState* state = state_) return &state->GetCatalog();
+  absl::StatusOr<NodeState*> GetState() const {
+    if (NodeState* state = state_) return state;
     return absl::UnavailableError("the node is starting");
+  }
+
+  absl::StatusOr<NodeCatalog*> GetCatalog() const {
+    ASSIGN_OR_RETURN(NodeState * state, GetState());
+    return &state->GetCatalog();
   }
 
   const Security& security_;

@@ -24,6 +24,7 @@
 #include "serve/state/idle_priority.h"
 #include "serve/state/node_catalog.h"
 #include "serve/state/node_registration.h"
+#include "serve/state/peer_probe.h"
 #include "serve/state/readiness_tracker.h"
 #include "serve/state/view_builder.h"
 #include "storage/drives/drive.h"
@@ -95,6 +96,7 @@ class CatalogNodeState final : public NodeState {
         shard_loader_(
             {options_.state_directory, options_.unload_grace_period, options_.loader_thread_count},
             store, drives, change_signal_),
+        peer_probe_(identity_, security, change_signal_),
         registration_(
             etcd, options_.lease_ttl,
             [this](Duration interval) { return TakeLoadReport(interval); },
@@ -249,6 +251,7 @@ class CatalogNodeState final : public NodeState {
 
     const NodeCatalog::Snapshot snapshot = node_catalog_.GetSnapshot();
     catalog_ = MergeCatalogs(catalog_, *update, snapshot.records);
+    const Reachability::Verdict reachability = peer_probe_.Evaluate(*update);
     absl::Status catalog_status = snapshot.establishment_status;
     if (catalog_status.ok()) {
       const LoadedState state = UpdateLoaders();
@@ -261,6 +264,7 @@ class CatalogNodeState final : public NodeState {
                     record, is_watch_behind);
       view.lease = snapshot.lease;
       view.loading_status = readiness_tracker_.CheckLoadedItems(catalog_, record);
+      view.loading_status.Update(reachability.readiness);
       was_lease_valid_ = view.lease->IsValid();
       catalog_status = view.CheckLease();
       InstallView(std::move(view));
@@ -279,7 +283,8 @@ class CatalogNodeState final : public NodeState {
     node_catalog_.sync().SetPeers(peer_catalog);
     if (!id_status.ok()) return registration_.Suspend();
     record.set_cluster_id(GetClusterId(snapshot.records));
-    record.set_catalog_error(catalog_status.message());
+    record.set_catalog_error(
+        (catalog_status.ok() ? reachability.availability : catalog_status).message());
     if (const absl::Status status = node_catalog_.GetSaveStatus(); !status.ok()) {
       record.add_storage_errors(SanitizeMessage(status.message()));
     }
@@ -397,6 +402,7 @@ class CatalogNodeState final : public NodeState {
   ObjectLoader<Denylist> denylist_loader_;
   ObjectLoader<VersionData> version_loader_;
   ShardLoader shard_loader_;
+  PeerProbe peer_probe_;
   NodeRegistration registration_;
   std::unique_ptr<EtcdWatcher> watcher_;
   PeriodicThread drive_monitor_thread_;
