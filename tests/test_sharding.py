@@ -89,3 +89,24 @@ def test_replicas_span_zones_and_every_home_gives_the_same_answer(start_cluster,
     for node_number in (0, 3, 6):
         cluster.kill(f"node{node_number}")
     assert search_from(1) == expected_answers
+
+
+def test_ring_of_two_replicas_survives_the_loss_of_each_zone(start_cluster, tmp_path):
+    dataset = generate_dataset(tmp_path, 8000, dimension=16)
+    cluster = start_cluster(nodes=7, workers=2, zones=3, drives_per_node=1, settings=DEFAULT_SHARDS)
+    cluster.build("items", dataset.base_path, "l2", shard_overlap=1, k_range=f"{K}:{K}")
+    shards = cluster.get_versions_by_state("items")["serving"]["shards"]
+    assert [len(shard["ready_nodes"]) for shard in shards] == [2] * 7
+
+    def search_from(node_name):
+        client = cluster.connect(node_name)
+        results = client.search_batch("items", dataset.queries, k=K, timeout=60)
+        return [result.ids.tolist() for result in results]
+
+    expected_ids = search_from("node0")
+    for zone in range(3):
+        node_names = [f"node{number}" for number in range(zone, 7, 3)]
+        for node_name in node_names:
+            cluster.kill(node_name)
+        assert search_from(f"node{(zone + 1) % 3}") == expected_ids
+        cluster.restart(*node_names)

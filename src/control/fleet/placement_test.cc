@@ -305,6 +305,30 @@ TEST_F(PlacementTest, ReplicasSpanZonesOfAnySize) {
   }
 }
 
+TEST_F(PlacementTest, ARingOfTwoReplicasSpansZonesAndRegainsThemAfterTheLossOfOne) {
+  for (size_t node_count = 3; node_count <= 24; ++node_count) {
+    for (const size_t zone_count : {2, 3}) {
+      SCOPED_TRACE(testing::Message() << node_count << " nodes, " << zone_count << " zones");
+      nodes_.clear();
+      AddNodes(node_count);
+      for (size_t index = 0; auto& [node_id, node] : nodes_) {
+        node.zone = std::to_string(index++ * zone_count / node_count);
+      }
+      const Shards shards = PlaceShards(node_count);
+      EXPECT_EQ(GetMinZoneCount(shards), 2);
+      for (const bool is_lost : {true, false}) {
+        for (auto& [node_id, node] : nodes_) {
+          if (node.zone != "0") continue;
+          node.is_available = !is_lost;
+          node.is_leaving = node.is_lost = is_lost;
+        }
+        BalanceUntilStable(shards);
+        EXPECT_EQ(GetMinZoneCount(shards), is_lost && zone_count == 2 ? 1 : 2);
+      }
+    }
+  }
+}
+
 TEST_F(PlacementTest, MovesReplicasWhenNodesNameTheirZonesLater) {
   AddNodes(8);
   const Shards shards = PlaceShards(8);
