@@ -428,6 +428,8 @@ TEST_F(ControllerTest, NoBuildStartsWhileANodeCannotReadItsFormat) {
   ASSERT_OK(etcd_->Commit(EtcdTransaction()
                               .Put(GetNodeKey("old"), node.SerializeAsString())
                               .Put(GetNodeLeaseKey("old"), "")));
+  // The watch of the running controller may not have delivered the node yet.
+  StartController();
   EXPECT_THAT(channel_->Call(&Stub::StartBuild, request_),
               IsError(StatusCode::kFailedPrecondition, "upgrade old first"));
 }
