@@ -7,6 +7,7 @@ import json
 import re
 import socket
 import ssl
+import threading
 import types
 import urllib.error
 import urllib.request
@@ -212,6 +213,11 @@ def test_no_refused_http2_request_has_status_200(server, tmp_path):
         assert set(statuses) <= expected_statuses
 
 
+def test_enum_takes_its_number(call):
+    assert call("items/search", SEARCH | {"priority": 2})[0] == http.client.OK
+    assert call("items/search", SEARCH | {"priority": 99})[0] == http.client.BAD_REQUEST
+
+
 def test_timeout_is_retryable(call):
     status, error = call("items/search", SEARCH | {"timeout_us": 1})
     assert status in (429, 504)
@@ -250,6 +256,50 @@ def test_one_connection_answers_chunked_and_pipelined_requests(server):
         statuses = [int(text[:3]) for text in responses if text[:3].isdigit()]
         # The ambiguous length ends the connection.
         assert statuses == [200, 100, 200, 400, 400]
+
+
+def format_search(target="/v1/indexes/items/search"):
+    body = json.dumps(SEARCH)
+    headers = f"Authorization: Bearer {TOKENS['query']}\r\nContent-Length: {len(body)}"
+    return f"POST {target} HTTP/1.1\r\n{headers}\r\n\r\n{body}"
+
+
+@pytest.mark.parametrize(
+    "requests",
+    [
+        [format_search()],
+        [format_search()] * 2000,
+        [format_search() + "\r\n", format_search()],
+        [format_search("https://localhost:1/v1/indexes/%69tems/search")],
+    ],
+    ids=["single", "pipelined", "empty_line", "absolute_form"],
+)
+def test_client_that_half_closes_gets_every_response(server, requests):
+    host, port = server.node["http_address"].split(":")
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    session = server.tls_context.wrap_bio(incoming, outgoing, server_hostname=host)
+    with socket.create_connection((host, port), timeout=60) as connection:
+        while session.version() is None:
+            try:
+                session.do_handshake()
+            except ssl.SSLWantReadError:
+                connection.sendall(outgoing.read())
+                incoming.write(connection.recv(65536))
+        session.write("".join(requests).encode())
+
+        def send_requests():
+            connection.sendall(outgoing.read())
+            connection.shutdown(socket.SHUT_WR)
+
+        sender = threading.Thread(target=send_requests)
+        sender.start()
+        incoming.write(b"".join(iter(lambda: connection.recv(65536), b"")))
+        sender.join()
+    responses = bytearray()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        while True:
+            responses += session.read(65536)
+    assert responses.count(b"HTTP/1.1 200 ") == len(requests)
 
 
 def test_readiness_and_web_pages_on_a_cluster_without_tokens(start_cluster):

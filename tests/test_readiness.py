@@ -13,8 +13,12 @@ VECTORS = embed(1, IDS)
 
 
 def send_request(cluster, path, body=None, node_index=0):
-    """Returns the HTTP status and the text of a node's response, or (0, "") without one."""
     address = cluster.read_config()["cluster"]["native_addresses"][node_index]
+    return send_request_to(address, path, body)
+
+
+def send_request_to(address, path, body=None):
+    """Returns the HTTP status and the text of the response, or (0, "") without one."""
     connection = http.client.HTTPConnection(address, timeout=120)
     with contextlib.suppress(ConnectionError), contextlib.closing(connection):
         headers = {"Content-Type": "application/json"}
@@ -93,3 +97,18 @@ def test_drain_waits_until_the_new_replica_has_replayed_the_log(start_cluster):
     assert list_ready_nodes(cluster) == ["node0", "node1"]
     status, reason = send_request(cluster, "/readyz", node_index=2)
     assert (status, "log/items" in reason) == (http.client.SERVICE_UNAVAILABLE, True)
+
+
+def test_controller_with_a_wrong_store_is_not_ready(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=0, controllers=2)
+
+    def probe_controller(name):
+        return send_request_to(cluster.read_config(name)["controller"]["http_address"], "/readyz")
+
+    cluster.kill("controller1")
+    with (cluster.directory / "controller1/config.toml").open("a") as config:
+        config.write(f'\n[store]\nuri = "{tmp_path}"\n')
+    cluster.restart("controller1", wait=False)
+    wait_until(lambda: probe_controller("controller0")[0] == http.client.OK)
+    wait_until(lambda: "store.uri" in probe_controller("controller1")[1])
+    assert probe_controller("controller1")[0] == http.client.SERVICE_UNAVAILABLE

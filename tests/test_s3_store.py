@@ -210,10 +210,29 @@ def test_status_reports_versioning_without_an_expiration_rule(s3_settings, start
     cluster = start_cluster(nodes=1, workers=1, settings=s3_settings)
     wait_until(lambda: "has versioning" in get_warnings())
     assert "Warning: the bucket of store.uri has versioning" in cluster.run("status").stdout
-    configure_bucket(
-        "lifecycle",
-        f"<LifecycleConfiguration><Rule>{status}<Filter><Prefix>store/</Prefix></Filter>"
-        "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>"
-        "</NoncurrentVersionExpiration></Rule></LifecycleConfiguration>",
+
+    def set_lifecycle_rule(condition, expiration=""):
+        configure_bucket(
+            "lifecycle",
+            f"<LifecycleConfiguration><Rule>{status}{condition}{expiration}"
+            "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>"
+            "</NoncurrentVersionExpiration></Rule></LifecycleConfiguration>",
+        )
+
+    def restart_controller():
+        """It checks the bucket at its start, and then once a minute."""
+        cluster.kill("controller0", signal.SIGTERM)
+        cluster.restart("controller0")
+
+    store_filter = "<Filter><Prefix>store/</Prefix></Filter>"
+    set_lifecycle_rule("<Prefix>other/</Prefix>")
+    restart_controller()
+    wait_until(lambda: "with NoncurrentVersionExpiration" in get_warnings())
+    set_lifecycle_rule(store_filter)
+    restart_controller()
+    wait_until(lambda: "with ExpiredObjectDeleteMarker" in get_warnings())
+    set_lifecycle_rule(
+        store_filter,
+        "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>",
     )
     wait_until(lambda: "has versioning" not in get_warnings(), timeout=180)

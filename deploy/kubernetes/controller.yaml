@@ -61,9 +61,11 @@ spec:
           ports:
             - { name: grpc, containerPort: 7010 }
             - { name: https, containerPort: 7011 }
-          # A standby is ready too.
+          # A standby is ready too. DNS may give the pod's previous address for 30 s, and an
+          # eviction does not wait for minReadySeconds.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: https, path: /healthz }
+            httpGet: { scheme: HTTPS, port: https, path: /readyz }
+            initialDelaySeconds: 30
             timeoutSeconds: 5
           livenessProbe:
             httpGet: { scheme: HTTPS, port: https, path: /healthz }

@@ -23,8 +23,9 @@ struct ControllerOptions {
   std::string address = "127.0.0.1:0";
   // How long after the leader is killed, paused or cut off another controller takes over.
   std::chrono::seconds leader_ttl{5};
-  // The status has a warning while etcd keeps history that is older than this.
-  Duration etcd_history_retention = std::chrono::hours(3);
+  // The status has a warning while etcd keeps history that is older than this. At their highest
+  // rate, denials fill etcd's default quota in about 55 minutes.
+  Duration etcd_history_retention = std::chrono::minutes(40);
   BuildControlOptions build;
   FleetOptions fleet;
   DriftOptions drift;

@@ -31,10 +31,11 @@ absl::StatusOr<std::string> CheckEtcdVersions(const EtcdClient& etcd) {
 }
 
 absl::StatusOr<std::string> CheckBucketVersioning(ObjectStore& store) {
-  ASSIGN_OR_RETURN(const bool retains_objects, store.RetainsDeletedObjects());
-  if (!retains_objects) return "";
-  return "the bucket of store.uri has versioning, so garbage collection frees no space; add a "
-         "lifecycle rule that expires noncurrent versions";
+  ASSIGN_OR_RETURN(const std::vector<std::string> actions, store.ListMissingLifecycleActions());
+  if (actions.empty()) return "";
+  return "the bucket of store.uri has versioning, so deleted objects take space and slow down "
+         "listings; add a lifecycle rule for the whole store with " +
+         absl::StrJoin(actions, " and ");
 }
 
 }  // namespace

@@ -175,12 +175,8 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   }
 
   std::vector<HttpRoute> CreateHttpRoutes() const {
-    const auto report_readiness = [this]() -> absl::StatusOr<std::string> {
-      RETURN_IF_ERROR(CheckReadiness());
-      return "ok\n";
-    };
     std::vector<HttpRoute> routes = {CreateLivenessRoute(),
-                                     {"/readyz", "text/plain", report_readiness, false}};
+                                     CreateReadinessRoute([this] { return CheckReadiness(); })};
     if (options_.format_metrics) {
       routes.push_back({"/metrics", kMetricsContentType,
                         [this] { return options_.format_metrics(GetStats()); }});

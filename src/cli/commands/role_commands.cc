@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "cli/monitoring/endpoints.h"
 #include "cli/monitoring/metrics.h"
+#include "control/startup_check.h"
 #include "storage/objects/s3_http_client.h"
 #include "util/open_files.h"
 #include "util/status_macros.h"
@@ -99,9 +100,11 @@ absl::StatusOr<CommandResult> RunController(const GlobalOptions& global, const N
     client_config.controller_addresses = {controller->address()};
   }
   ASSIGN_OR_RETURN(const auto cluster, ClusterConnection::Create(std::move(client_config)));
+  const StartupCheck startup_check(*etcd, *role.store);
+  std::vector<HttpRoute> routes = MakeControllerRoutes(cluster);
+  routes.push_back(CreateReadinessRoute([&] { return startup_check.GetStatus(); }));
   ASSIGN_OR_RETURN(const auto http_server,
-                   StartHttpServer(role.config.controller_http_address, role.security,
-                                   MakeControllerRoutes(cluster)));
+                   StartHttpServer(role.config.controller_http_address, role.security, routes));
   spdlog::info("controller listens on {}", controller->address());
   WaitForShutdownSignal();
   return CommandResult{};

@@ -19,16 +19,31 @@ constexpr int64_t kMicrosecondsPerDay = int64_t{86'400} * 1'000'000;
 // A larger float may be a rounded integer.
 constexpr double kMaxExactFloat = 0x1p53 - 1;
 
+// Converts the basic format of ISO 8601 with a time, such as 20300131T1200Z, to the extended one.
+// Returns any other text unchanged: eight digits alone may as well be a number.
+std::string InsertSeparators(std::string_view text) {
+  const auto has_digits = [&](size_t offset, size_t count) {
+    return text.size() >= offset + count &&
+           std::ranges::all_of(text.substr(offset, count), absl::ascii_isdigit);
+  };
+  if (!has_digits(0, 8) || !has_digits(9, 4) || text[8] != 'T') return std::string(text);
+  return absl::StrCat(text.substr(0, 4), "-", text.substr(4, 2), "-", text.substr(6, 5), ":",
+                      text.substr(11, 2), has_digits(13, 2) ? ":" : "", text.substr(13));
+}
+
 // A time without an offset is UTC.
-std::optional<int64_t> ParseMicroseconds(std::string_view text) {
+std::optional<int64_t> ParseMicroseconds(std::string_view original_text) {
+  const std::string text = InsertSeparators(original_text);
   // The year has at least four characters, and the month two.
   const size_t year_size = text.find('-', 1);
   if (year_size < 4 || year_size > text.size() || text.find('-', year_size + 1) != year_size + 3 ||
       text.size() < year_size + sizeof("-01-01") - 1) {
     return std::nullopt;
   }
-  for (const char* format : {"%Y-%m-%d", "%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S",
-                             "%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d %H:%M:%E*S%Ez"}) {
+  for (const char* format :
+       {"%Y-%m-%d", "%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d%ET%H:%M:%E*S%Ez",
+        "%Y-%m-%d %H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M", "%Y-%m-%d %H:%M", "%Y-%m-%d%ET%H:%M%Ez",
+        "%Y-%m-%d %H:%M%Ez"}) {
     if (absl::Time time; absl::ParseTime(format, text, &time, /*err=*/nullptr)) {
       const absl::StatusOr<std::string> key = MakeTimestampKey(time);
       return key.ok() ? std::optional(DecodeIntegerKey(*key)) : std::nullopt;

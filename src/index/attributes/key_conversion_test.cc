@@ -44,6 +44,18 @@ TEST(KeyConversionTest, ConvertsOnlyTheStringsThatJsonNumbersCannotReplace) {
       ConvertKey(*MakeListKey(std::vector{MakeStringKey("a")}), KeyType::kIntegerList).ok());
 }
 
+TEST(KeyConversionTest, ConvertsTimesWithoutSecondsAndInTheBasicFormat) {
+  for (const char* text : {"1970-01-01T00:01", "1970-01-01T00:01Z", "1970-01-01T01:01+01:00",
+                           "19700101T0001", "19700101T000100Z", "19700101T010100.000+0100"}) {
+    EXPECT_EQ(ConvertString(text, KeyType::kTimestamp).value_or(""),
+              MakeIntegerKey(60'000'000, KeyType::kTimestamp))
+        << text;
+  }
+  for (const char* text : {"19700101", "19700101T00", "19700101T00010", "19700101T2500"}) {
+    EXPECT_FALSE(ConvertString(text, KeyType::kTimestamp).ok()) << text;
+  }
+}
+
 TEST(KeyConversionTest, ConvertsTimesOfAnyYearInWholeMicroseconds) {
   EXPECT_EQ(ConvertString("1970-01-01T00:00:00.000001000Z", KeyType::kTimestamp).value(),
             MakeIntegerKey(1, KeyType::kTimestamp));

@@ -1,5 +1,6 @@
 #include "rpc/http/http1_session.h"
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string>
@@ -19,7 +20,7 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr uint32_t kMaxHeaderBytes = 32 << 10;
-// Of the pipelined requests that wait for the current one, or of an incomplete chunk header.
+// Of an incomplete chunk header.
 constexpr size_t kMaxUnparsedBytes = size_t{256} << 10;
 
 // Answers one request at a time. A connection stays open only for a client with a valid token.
@@ -31,7 +32,7 @@ class Http1Session final : public HttpSession {
   void HandleInput(std::string_view bytes) override {
     input_.append(bytes);
     ParseInput();
-    if (input_.size() > kMaxUnparsedBytes) {
+    if (!HasRunningCalls() && input_.size() > kMaxUnparsedBytes) {
       connection_.Close(absl::ResourceExhaustedError("the client has too much unparsed input"));
     }
   }
@@ -49,6 +50,12 @@ class Http1Session final : public HttpSession {
   bool HasRunningCalls() const override { return call_ != nullptr && parser_->is_done(); }
   bool HasOpenStreams() const override { return call_ != nullptr; }
 
+  // Pipelined requests then wait in the socket, and so does the end of the client's input, which
+  // would close the connection before the response has been sent.
+  bool ShouldPauseInput() const override {
+    return HasRunningCalls() || connection_.GetPendingOutputBytes() > 0;
+  }
+
  private:
   void ParseInput() {
     if (std::exchange(is_parsing_, true)) return;
@@ -62,6 +69,9 @@ class Http1Session final : public HttpSession {
   // Consumes the headers or a part of the body. Returns false if that needs more input.
   bool ParseNextPart(std::string_view& input) {
     if (!parser_) {
+      // Some clients send an empty line after a body.
+      input.remove_prefix(std::min(input.find_first_not_of("\r\n"), input.size()));
+      if (input.empty()) return false;
       parser_.emplace();
       parser_->header_limit(kMaxHeaderBytes);
       // HttpCall has the limit.

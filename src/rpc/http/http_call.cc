@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
@@ -21,6 +24,27 @@ constexpr char kJsonContentType[] = "application/json";
 constexpr size_t kMaxInlineJsonBytes = size_t{256} << 10;
 constexpr size_t kMaxInlineMessageBytes = size_t{64} << 10;
 constexpr size_t kMaxErrorMessageBytes = 4096;
+
+// Removes the scheme, the authority and the parameters, and decodes the characters that need no
+// percent-encoding, which are all that a valid path has.
+std::string ExtractPath(std::string_view target) {
+  target = target.substr(0, target.find('?'));
+  if (absl::StartsWithIgnoreCase(target, "http://") ||
+      absl::StartsWithIgnoreCase(target, "https://")) {
+    target.remove_prefix(std::min(target.find('/', target.find("//") + 2), target.size()));
+  }
+  std::string path;
+  for (size_t offset = 0; offset < target.size(); ++offset) {
+    std::string decoded;
+    const bool is_unreserved =
+        target[offset] == '%' && absl::HexStringToBytes(target.substr(offset + 1, 2), &decoded) &&
+        decoded.size() == 1 &&
+        (absl::ascii_isalnum(decoded[0]) || absl::StrContains("-._~", decoded[0]));
+    path += is_unreserved ? decoded[0] : target[offset];
+    if (is_unreserved) offset += 2;
+  }
+  return path;
+}
 
 // The mapping of google/rpc/code.proto.
 unsigned GetHttpStatus(absl::StatusCode code) {
@@ -115,7 +139,8 @@ void HttpCall::Start(const HttpRequestHeaders& headers) {
 }
 
 void HttpCall::SelectHandler(const HttpRequestHeaders& headers) {
-  std::string_view path = headers.target.substr(0, headers.target.find('?'));
+  const std::string full_path = ExtractPath(headers.target);
+  std::string_view path = full_path;
   const auto route = std::ranges::find(api_.routes, path, &HttpRoute::path);
   if (route != api_.routes.end() && (headers.method == "GET" || headers.method == "HEAD")) {
     route_ = &*route;

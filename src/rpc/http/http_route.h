@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <string>
+#include <utility>
 
 #include <absl/status/statusor.h>
 
@@ -21,6 +22,16 @@ inline constexpr char kMetricsContentType[] = "text/plain; version=0.0.4; charse
 
 inline HttpRoute CreateLivenessRoute() {
   return {"/healthz", "text/plain", [] { return "ok\n"; }, /*requires_token=*/false};
+}
+
+// `check_readiness` must not block.
+inline HttpRoute CreateReadinessRoute(std::function<absl::Status()> check_readiness) {
+  const auto get_body = [check_readiness =
+                             std::move(check_readiness)]() -> absl::StatusOr<std::string> {
+    if (absl::Status status = check_readiness(); !status.ok()) return status;
+    return "ok\n";
+  };
+  return {"/readyz", "text/plain", get_body, /*requires_token=*/false};
 }
 
 }  // namespace flashvec

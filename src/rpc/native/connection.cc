@@ -63,7 +63,13 @@ void Connection::Start() {
   ReadInput();
 }
 
-// A read is pending until the connection closes, so its handler is the one caller of OnClosed.
+void Connection::ResumeInput() {
+  if (!is_input_paused_ || (IsOpen() && ShouldPauseInput())) return;
+  is_input_paused_ = false;
+  ReadInput();
+}
+
+// A read is pending once the connection closes, so its handler is the one caller of OnClosed.
 void Connection::ReadInput() {
   auto on_read = [self = shared_from_this()](const asio::error_code& error, size_t byte_count) {
     if (error) self->HandleSocketError(error);
@@ -75,11 +81,9 @@ void Connection::ReadInput() {
         self->DeliverFrames();
       }
     }
-    if (self->IsOpen()) {
-      self->ReadInput();
-    } else {
-      self->OnClosed(self->close_reason_);
-    }
+    if (!self->IsOpen()) return self->OnClosed(self->close_reason_);
+    self->is_input_paused_ = self->ShouldPauseInput();
+    if (!self->is_input_paused_) self->ReadInput();
   };
   // An empty parser shrinks its buffer.
   if (is_discarding_input_) TakeInput();
@@ -223,6 +227,7 @@ void Connection::Close(absl::Status reason) {
   close_reason_ = std::move(reason);
   asio::error_code ignored;
   std::ignore = socket_.close(ignored);
+  ResumeInput();
 }
 
 }  // namespace flashvec

@@ -60,9 +60,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void OnProtocolError(const absl::Status& error) = 0;
   // Called when GetPendingOutputBytes has decreased.
   virtual void OnOutputWritten() {}
+  // While it returns true after a read, the next one waits for ResumeInput. Something else must
+  // then keep the connection alive.
+  virtual bool ShouldPauseInput() const { return false; }
   // Called once for a started connection, last.
   virtual void OnClosed(const absl::Status& reason) = 0;
 
+  void ResumeInput();
   bool IsOpen() const { return close_reason_.ok(); }
   bool HasPendingOutput() const { return !active_output_.empty(); }
   void SetMaxPendingOutputBytes(size_t bytes) { limits_.max_pending_output_bytes = bytes; }
@@ -106,6 +110,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t max_write_bytes_ = 0;
   bool is_started_ = false;
   bool is_discarding_input_ = false;
+  bool is_input_paused_ = false;
   absl::Status close_reason_;
 };
 

@@ -28,6 +28,8 @@ class HttpSession {
   // Excludes health checks, reflection and calls whose request is incomplete.
   virtual bool HasRunningCalls() const = 0;
   virtual bool HasOpenStreams() const = 0;
+  // It is asked again whenever output has been written.
+  virtual bool ShouldPauseInput() const { return false; }
 };
 
 }  // namespace flashvec

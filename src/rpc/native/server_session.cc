@@ -164,6 +164,7 @@ void ServerSession::FinishOutput() {
 
 // The client then closes the connection, or else the timer does.
 void ServerSession::OnOutputWritten() {
+  ResumeInput();
   if (!is_output_finished_ || HasPendingOutput()) return;
   asio::error_code ignored;
   std::ignore = socket().shutdown(asio::socket_base::shutdown_send, ignored);

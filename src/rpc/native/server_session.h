@@ -92,6 +92,7 @@ class ServerSession : public Connection {
   void OnFrame(const Frame& frame) override;
   void OnProtocolError(const absl::Status& error) override;
   void OnOutputWritten() override;
+  bool ShouldPauseInput() const override { return http_ && http_->ShouldPauseInput(); }
   void OnClosed(const absl::Status& reason) override;
 
   void DetectHttpClient();

@@ -160,7 +160,8 @@ class RequestReader {
     return absl::OkStatus();
   }
 
-  // Accepts both "PRIORITY_BATCH" and "batch". The first value of `type` is PREFIX_UNSPECIFIED.
+  // Accepts "PRIORITY_BATCH", "batch" and its number. The first value of `type` is
+  // PREFIX_UNSPECIFIED.
   static absl::StatusOr<int> ReadEnum(const google::protobuf::EnumDescriptor& type,
                                       JsonValue value) {
     const std::string_view prefix = absl::StripSuffix(type.value(0)->name(), "UNSPECIFIED");
@@ -169,7 +170,11 @@ class RequestReader {
     for (int index = 0; index < type.value_count(); ++index) {
       const std::string_view full_name = type.value(index)->name();
       const std::string name = absl::AsciiStrToLower(absl::StripPrefix(full_name, prefix));
-      if (text == name || text == full_name) return type.value(index)->number();
+      const int number = type.value(index)->number();
+      if (text == name || text == full_name ||
+          (value.is_int64() && value.get_int64().value_unsafe() == number)) {
+        return number;
+      }
       absl::StrAppend(&names, index == 0 ? "one of " : ", ", name);
     }
     return CreateValueError(value, names);

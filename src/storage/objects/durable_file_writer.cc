@@ -67,6 +67,11 @@ class DurableFileWriter final : public ObjectWriter {
     if (!may_replace_) {
       // NFS has no RENAME_NOREPLACE.
       if (link(temporary_path_.c_str(), path_.c_str()) != 0) {
+        if (errno == EPERM || errno == EOPNOTSUPP || errno == ENOSYS) {
+          return absl::FailedPreconditionError(
+              absl::StrCat(MakeErrnoStatus("link a temporary file to", path_).message(),
+                           "; the file system must support hard links"));
+        }
         return errno == EEXIST ? absl::AlreadyExistsError(path_.string() + " exists")
                                : MakeErrnoStatus("link a temporary file to", path_);
       }

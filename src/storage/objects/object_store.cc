@@ -323,8 +323,8 @@ class S3Store final : public ArrowStore {
     return client_.DeleteObject(path);
   }
 
-  absl::StatusOr<bool> RetainsDeletedObjects() override {
-    return client_.RetainsDeletedObjects(root());
+  absl::StatusOr<std::vector<std::string>> ListMissingLifecycleActions() override {
+    return client_.ListMissingLifecycleActions(root());
   }
 
   uint64_t max_object_bytes() const override { return max_object_bytes_; }

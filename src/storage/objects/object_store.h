@@ -116,9 +116,11 @@ class ObjectStore {
   // S3 options. The input need not be inside the store. Does no I/O.
   virtual absl::StatusOr<InputFile> ResolveInput(std::string_view uri) = 0;
 
-  // Whether the bucket has versioning, and no lifecycle rule expires the store's noncurrent
-  // versions. False if the service or the credentials do not reveal that.
-  virtual absl::StatusOr<bool> RetainsDeletedObjects() { return false; }
+  // In a bucket that has or had versioning: the actions that free deleted objects, and that no
+  // lifecycle rule applies to the whole store. Empty if the service or the credentials hide that.
+  virtual absl::StatusOr<std::vector<std::string>> ListMissingLifecycleActions() {
+    return std::vector<std::string>();
+  }
 
   // Whether a request crosses a network.
   virtual bool is_remote() const { return false; }

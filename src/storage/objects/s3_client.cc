@@ -128,14 +128,32 @@ std::pair<std::string, std::string> SplitPath(std::string_view path) {
   return absl::StrSplit(path, absl::MaxSplits('/', 1));
 }
 
-bool ExpiresNoncurrentVersions(const model::LifecycleRule& rule, std::string_view key_prefix) {
+// A rule without a filter has a legacy Prefix, which the SDK does not parse.
+bool CoversAllObjects(const model::LifecycleRule& rule, std::string_view key_prefix) {
+  const auto covers = [&](const auto& filter) {
+    return key_prefix.starts_with(filter.GetPrefix()) && filter.GetObjectSizeGreaterThan() == 0 &&
+           filter.GetObjectSizeLessThan() == 0;
+  };
   const model::LifecycleRuleFilter& filter = rule.GetFilter();
-  return rule.GetStatus() == model::ExpirationStatus::Enabled &&
-         rule.NoncurrentVersionExpirationHasBeenSet() &&
-         rule.GetNoncurrentVersionExpiration().GetNewerNoncurrentVersions() == 0 &&
-         !filter.TagHasBeenSet() && filter.GetAnd().GetTags().empty() &&
-         key_prefix.starts_with(filter.GetPrefix()) &&
-         key_prefix.starts_with(filter.GetAnd().GetPrefix());
+  return rule.GetStatus() == model::ExpirationStatus::Enabled && covers(filter) &&
+         covers(filter.GetAnd()) && !filter.TagHasBeenSet() && filter.GetAnd().GetTags().empty() &&
+         rule.FilterHasBeenSet();
+}
+
+std::vector<std::string> ListMissingActions(std::span<const model::LifecycleRule> rules,
+                                            std::string_view key_prefix) {
+  bool expires_versions = false;
+  bool expires_markers = false;
+  for (const model::LifecycleRule& rule : rules) {
+    if (!CoversAllObjects(rule, key_prefix)) continue;
+    expires_versions |= rule.NoncurrentVersionExpirationHasBeenSet() &&
+                        rule.GetNoncurrentVersionExpiration().GetNewerNoncurrentVersions() == 0;
+    expires_markers |= rule.GetExpiration().GetExpiredObjectDeleteMarker();
+  }
+  std::vector<std::string> actions;
+  if (!expires_versions) actions.emplace_back("NoncurrentVersionExpiration");
+  if (!expires_markers) actions.emplace_back("ExpiredObjectDeleteMarker");
+  return actions;
 }
 
 }  // namespace
@@ -205,27 +223,28 @@ absl::Status S3Client::DeletePrefix(std::string_view path) const {
   });
 }
 
-absl::StatusOr<bool> S3Client::RetainsDeletedObjects(std::string_view path) const {
+absl::StatusOr<std::vector<std::string>> S3Client::ListMissingLifecycleActions(
+    std::string_view path) const {
   const auto [bucket, prefix] = SplitPath(absl::StrCat(path, "/"));
   const auto versioning =
       client_->GetBucketVersioning(model::GetBucketVersioningRequest().WithBucket(bucket));
   if (!versioning.IsSuccess() && versioning.GetError().ShouldRetry()) {
     return absl::UnavailableError(versioning.GetError().GetMessage());
   }
+  // While versioning is suspended, a deletion still leaves a delete marker.
   if (!versioning.IsSuccess() ||
-      versioning.GetResult().GetStatus() != model::BucketVersioningStatus::Enabled) {
-    return false;
+      versioning.GetResult().GetStatus() == model::BucketVersioningStatus::NOT_SET) {
+    return std::vector<std::string>();
   }
   const auto lifecycle = client_->GetBucketLifecycleConfiguration(
       model::GetBucketLifecycleConfigurationRequest().WithBucket(bucket));
-  if (!lifecycle.IsSuccess()) {
-    const auto& error = lifecycle.GetError();
-    if (error.ShouldRetry()) return absl::UnavailableError(error.GetMessage());
-    return error.GetResponseCode() == Aws::Http::HttpResponseCode::NOT_FOUND;
+  if (lifecycle.IsSuccess()) return ListMissingActions(lifecycle.GetResult().GetRules(), prefix);
+  const auto& error = lifecycle.GetError();
+  if (error.ShouldRetry()) return absl::UnavailableError(error.GetMessage());
+  if (error.GetResponseCode() == Aws::Http::HttpResponseCode::NOT_FOUND) {
+    return ListMissingActions({}, prefix);
   }
-  return std::ranges::none_of(lifecycle.GetResult().GetRules(), [&](const auto& rule) {
-    return ExpiresNoncurrentVersions(rule, prefix);
-  });
+  return std::vector<std::string>();
 }
 
 }  // namespace flashvec

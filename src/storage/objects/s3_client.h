@@ -37,8 +37,8 @@ class S3Client {
   // Deletes every object below `path`, with one request for 1,000 objects.
   absl::Status DeletePrefix(std::string_view path) const;
 
-  // See ObjectStore::RetainsDeletedObjects.
-  absl::StatusOr<bool> RetainsDeletedObjects(std::string_view path) const;
+  // See ObjectStore::ListMissingLifecycleActions.
+  absl::StatusOr<std::vector<std::string>> ListMissingLifecycleActions(std::string_view path) const;
 
  private:
   std::shared_ptr<const Aws::S3::S3Client> client_;
