@@ -124,6 +124,16 @@ std::vector<std::string> RouteDirectory::ListAddresses() {
   return addresses;
 }
 
+std::vector<VersionSelector> RouteDirectory::ListSelectors(const std::string& index) {
+  std::vector<VersionSelector> selectors;
+  const std::lock_guard lock(mutex_);
+  for (auto entry = entries_.lower_bound({index});
+       entry != entries_.end() && entry->first.index == index; ++entry) {
+    selectors.push_back(entry->first);
+  }
+  return selectors;
+}
+
 void RouteDirectory::RequestRefresh(VersionSelector selector) {
   asio::post(context_, [this, selector = std::move(selector)] {
     std::unique_lock lock(mutex_);

@@ -70,6 +70,9 @@ class RouteDirectory {
   // That of the discovered addresses.
   uint64_t GetClusterId() const { return cluster_id_; }
 
+  // Those with which the client has recently searched `index`.
+  std::vector<VersionSelector> ListSelectors(const std::string& index);
+
   // Reads the placement at once, and from then on periodically while requests have `selector`.
   void RequestRefresh(VersionSelector selector);
 

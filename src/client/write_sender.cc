@@ -14,6 +14,7 @@
 #include "client/error_result.h"
 #include "client/request_size.h"
 #include "flashvec/internal/peer.pb.h"
+#include "flashvec/v1/row_service.pb.h"
 #include "rpc/native/rpc_channel.h"
 #include "rpc/outcome.h"
 #include "rpc/write_limits.h"
@@ -27,6 +28,10 @@ constexpr Duration kMinRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(500);
 // A larger request may still be uploading when it is overdue.
 constexpr size_t kMaxHedgedRequestBytes = size_t{256} << 10;
+// A node applies fewer rows in about 2 ms, for which a search can wait.
+constexpr int kMinAwaitedRowCount = 256;
+// A node waits for a revision for a quarter of this.
+constexpr Duration kApplyTimeout = std::chrono::seconds(2);
 
 RpcChannelOptions CreateChannelOptions() {
   return {.role = Role::kQuery,
@@ -137,6 +142,8 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
     // A retry that the deadline interrupts says nothing about the cause.
     if (!absl::IsDeadlineExceeded(retry_status)) status = retry_status;
   }
+  if (status.ok() && write.request.ids_size() >= kMinAwaitedRowCount)
+    co_await WaitUntilApplied(write);
   std::move(report_cancellation).Cancel();
 
   WriteResult result{.revision = write.revision};
@@ -148,6 +155,32 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
   }
   result.attempt_count = write.attempt_count;
   on_result(std::move(result));
+}
+
+Task<> WriteSender::WaitUntilApplied(const PendingWrite& write) {
+  const TimePoint now = loop_.GetTime();
+  const TimePoint deadline = now + std::min(kApplyTimeout, (write.deadline - now) / 2);
+  std::vector<Task<>> calls;
+  for (const VersionSelector& selector : routes_.ListSelectors(write.request.index())) {
+    for (const NodeIndex node : ConnectToNodes()) {
+      if (dispatcher_.GetHealth(node) >= Health::kSilent) continue;
+      calls.push_back(WaitForRevision(node, selector, write.revision, deadline));
+    }
+  }
+  for (Task<>& call : calls) co_await std::move(call);
+}
+
+Task<> WriteSender::WaitForRevision(NodeIndex node, VersionSelector selector, uint64_t revision,
+                                    TimePoint deadline) {
+  v1::GetRequest request;
+  request.set_index(selector.index);
+  request.set_model_tag(selector.model_tag);
+  request.set_version(selector.version);
+  request.set_min_revision(revision);
+  v1::GetResponse response;
+  co_await dispatcher_.Call(
+      {.method = pb::NODE_METHOD_GET, .replicas = {&node, 1}, .deadline = deadline}, request,
+      response);
 }
 
 Task<absl::Status> WriteSender::DispatchWrite(PendingWrite& write) {

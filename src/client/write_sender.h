@@ -53,6 +53,11 @@ class WriteSender {
   Task<> RunWrite(PendingWrite write, ResultCallback on_result);
   // Makes one call of the dispatcher, which tries up to three nodes.
   Task<absl::Status> DispatchWrite(PendingWrite& write);
+  // The client's searches will require the revision of `write`, and those with a short timeout
+  // cannot wait for it. So this waits for the versions that they use, on every responding node.
+  Task<> WaitUntilApplied(const PendingWrite& write);
+  Task<> WaitForRevision(NodeIndex node, VersionSelector selector, uint64_t revision,
+                         TimePoint deadline);
 
   const size_t max_pending_count_;
   const size_t listed_address_count_;

@@ -10,6 +10,7 @@
 #include "client/testing/fake_node.h"
 #include "flashvec/internal/client_routing.pb.h"
 #include "flashvec/internal/peer.pb.h"
+#include "flashvec/v1/row_service.pb.h"
 #include "flashvec/v1/write_service.pb.h"
 #include "util/reserved_port.h"
 #include "util/testing/wait_until.h"
@@ -129,6 +130,37 @@ TEST(WriteSenderTest, SearchesRequireTheHighestRevisionOfTheirIndex) {
   EXPECT_EQ(SearchIndex(client, "items", 20).revision, 20U);
   EXPECT_EQ(SearchIndex(client, "items", 1).revision, 20U);
   EXPECT_EQ(SearchIndex(client, "other").revision, 0U);
+}
+
+TEST(WriteSenderTest, LargeWriteOfASearchingClientWaitsUntilTheNodeHasAppliedIt) {
+  std::atomic<uint64_t> awaited_revision = 0;
+  const auto reply = [](size_t, std::string_view, ServerCall call) {
+    Acknowledge({}, std::move(call));
+  };
+  const auto get = [&](size_t, std::string_view bytes, ServerCall call) {
+    v1::GetRequest request;
+    ASSERT_TRUE(request.ParseFromString(bytes));
+    awaited_revision = request.min_revision();
+    call.Fail(absl::UnavailableError("the node is still behind"));
+  };
+  const FakeNode node(AnswerAtMinRevision, {},
+                      {{pb::NODE_METHOD_DELETE, Role::kWrite, reply},
+                       {pb::NODE_METHOD_GET_NODE_KEY, Role::kQuery, reply},
+                       {pb::NODE_METHOD_GET, Role::kQuery, get}});
+  Client client({.addresses = {node.address()}, .discover_nodes = false});
+  const std::vector<uint64_t> ids(1000);
+  const WriteBatch large_batch{.index = "items", .ids = ids, .timeout = kTimeout};
+  ASSERT_TRUE(client.Delete(large_batch).ok());
+  EXPECT_EQ(awaited_revision, 0U);
+
+  ASSERT_TRUE(SearchIndex(client, "items").ok());
+  ASSERT_TRUE(client.Delete({.index = "items", .ids = kIds, .timeout = kTimeout}).ok());
+  EXPECT_EQ(awaited_revision, 0U);
+  // The client records its searches on another thread.
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(client.Delete(large_batch).ok());
+    return awaited_revision == kWriteRevision;
+  }));
 }
 
 TEST(WriteSenderTest, RejectsAnAnswerWithoutTheOwnWrite) {
