@@ -55,6 +55,20 @@ def test_writes_for_a_running_build_use_its_id_column(cluster, tmp_path):
     assert rows.attributes["price"][1:].tolist() == IDS[1:].tolist()
 
 
+def test_unserved_tag_has_the_columns_of_its_latest_export_after_a_rebuild(cluster, tmp_path):
+    path = write_table(tmp_path / "items.parquet", id=IDS, old=list(VECTORS), new=list(-VECTORS))
+    for tag in ("v1", "v2"):
+        cluster.build("stored", path, model_tag=tag, embedding_column="old", **OPTIONS)
+    options = {"embedding_column": "new", "allow_space_change": True, "no_publish": True}
+    version = cluster.build("stored", path, model_tag="v2", **options, **OPTIONS)["version"]
+    cluster.run("rebuild", "stored", model_tag="v2")
+    cluster.run("unpublish", "stored", model_tag="v2")
+    revision = cluster.run_json("upsert", "stored", input=path, model_tag="v2")["revision"]
+    cluster.run("publish", "stored", version, allow_space_change=True)
+    rows = cluster.connect().get("stored", IDS, model_tag="v2", min_revision=revision, timeout=60)
+    assert np.allclose(rows.vectors, -VECTORS, atol=0.01)
+
+
 def test_upsert_stops_when_the_default_tag_changes(cluster, tmp_path):
     for tag in ("v1", "v2"):
         path = write_table(tmp_path / "items.parquet", id=IDS, v1=list(VECTORS), v2=list(-VECTORS))

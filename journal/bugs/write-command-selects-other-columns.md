@@ -16,7 +16,9 @@ default tag at the start of the command.
 **Fix.**
 
 - Writes and builds fall back to the default column only if no row of any file has the index's column.
-- A tag that is not served has the columns of its latest build, even while that runs. If its settings are lost, or its ids come
+- A tag that is not served has the columns of the latest export in the space that its upserts reach, even while that is built.
+  The first fix took the highest version, which a second test showed can be a `rebuild` of the previous model.
+  If its settings are lost, or its ids come
   from no column, a column `id` needs `--id-column`.
 - Each call of `upsert` carries a fingerprint of the tag and the embedding space, and a node refuses it for any other. Sending
   the resolved tag would not cover the unnamed tag or a `publish` into another space, and would change the hash of a repeated call.

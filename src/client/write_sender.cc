@@ -142,8 +142,9 @@ Task<> WriteSender::RunWrite(PendingWrite write, ResultCallback on_result) {
     // A retry that the deadline interrupts says nothing about the cause.
     if (!absl::IsDeadlineExceeded(retry_status)) status = retry_status;
   }
-  if (status.ok() && write.request.ids_size() >= kMinAwaitedRowCount)
+  if (status.ok() && write.request.ids_size() >= kMinAwaitedRowCount) {
     co_await WaitUntilApplied(write);
+  }
   std::move(report_cancellation).Cancel();
 
   WriteResult result{.revision = write.revision};

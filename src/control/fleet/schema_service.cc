@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <chrono>
 #include <future>
-#include <ranges>
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -33,24 +33,29 @@ uint64_t FindVersionForPendingTag(const pb::IndexRecord& index, const std::strin
   return version;
 }
 
-// Returns the latest build from files for `model_tag` if it is running or has failed, and otherwise
-// the tag's newest version.
-uint64_t FindLatestExport(const pb::IndexRecord& index, const std::string& model_tag) {
-  for (const pb::BuildLogEntry& build : std::views::reverse(index.build_log())) {
-    if (!build.has_model_tag() || build.model_tag() != model_tag ||
-        build.state() == pb::BuildLogEntry::STATE_CANCELLED) {
+// Returns the version or the unfinished build with the latest input files among those in the
+// embedding space of `pending`, or 0.
+uint64_t FindLatestExport(const pb::IndexRecord& index, const WriteSchema& pending) {
+  // Whether it was not cancelled, the build that read the files, and the result.
+  std::tuple<bool, uint64_t, uint64_t> latest;
+  for (const auto& [version, record] : index.versions()) {
+    const v1::VersionSummary& summary = record.summary();
+    if (summary.model_tag() != pending.model_tag || record.space_id() != pending.space_id) continue;
+    const uint64_t build =
+        summary.input_version() != 0 ? summary.input_version() : summary.build_version();
+    latest = std::max(latest, {true, build, version});
+  }
+  for (const pb::BuildLogEntry& build : index.build_log()) {
+    if (!build.has_model_tag() || build.model_tag() != pending.model_tag ||
+        build.space_id() != pending.space_id ||
+        build.state() >= pb::BuildLogEntry::STATE_REGISTERED ||
+        build.version() <= index.last_dropped_version()) {
       continue;
     }
-    if (build.state() < pb::BuildLogEntry::STATE_REGISTERED) return build.version();
-    break;
+    const bool is_cancelled = build.state() == pb::BuildLogEntry::STATE_CANCELLED;
+    latest = std::max(latest, {!is_cancelled, build.version(), build.version()});
   }
-  uint64_t newest_version = 0;
-  for (const auto& [version, record] : index.versions()) {
-    if (record.summary().model_tag() == model_tag) {
-      newest_version = std::max(newest_version, version);
-    }
-  }
-  return newest_version;
+  return std::get<2>(latest);
 }
 
 void ClearLists(pb::VersionManifest& manifest) {
@@ -148,7 +153,7 @@ class SchemaService final : public pb::SchemaService::Service {
       *schema.mutable_pending() = SummarizeSchema(pending->second);
     }
     if (!schema.is_tag_pending()) return absl::OkStatus();
-    return SetPendingColumns(index, request.model_tag(), *manifest.mutable_source());
+    return SetPendingColumns(index, pending->second, *manifest.mutable_source());
   }
 
   absl::Status ReadVersion(const pb::IndexRecord& index, uint64_t version,
@@ -165,10 +170,10 @@ class SchemaService final : public pb::SchemaService::Service {
 
   // Those of the tag's latest build from files. Another tag may have another model's vectors, and
   // another key, in the columns of the same table.
-  absl::Status SetPendingColumns(const pb::IndexRecord& index, const std::string& model_tag,
+  absl::Status SetPendingColumns(const pb::IndexRecord& index, const WriteSchema& pending,
                                  pb::InputSource& source) const {
     source.Clear();
-    const uint64_t version = FindLatestExport(index, model_tag);
+    const uint64_t version = FindLatestExport(index, pending);
     if (const auto record = index.versions().find(version); record != index.versions().end()) {
       ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store_, GetManifestRef(record->second)));
       source = manifest.source();
