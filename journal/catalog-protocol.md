@@ -154,7 +154,7 @@ those that a restored backup lacks. Once a read quorum has saved the term, the l
 lacks. If a returning node brings an index of which a restored store has no version, the leader unpublishes it and keeps
 its denials.
 
-Nodes accept a term only from their etcd, a peer, or a leader that names a peer process which has saved it. They ignore any
+Nodes accept a term only from their etcd, their store, a peer, or a leader that names a peer process which has saved it. They ignore any
 other controller, such as one on a restored copy of etcd.
 
 A leader ends its term whenever etcd is behind any replica. It also reports in etcd when it reaches no write quorum, or

@@ -1,14 +1,11 @@
 """Open bugs of the catalog; see the README."""
 
-import time
-
 import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
 from harness.evicted_nodes import return_evicted_nodes
 from harness.served_index import ServedIndex
-from serving_faults.proxied_cluster import ProxiedCluster
 
 
 @pytest.mark.xfail(
@@ -41,30 +38,3 @@ def test_two_of_three_nodes_suffice_after_one_of_them_was_evicted(start_cluster,
     cluster.restart("node2", wait=False)
     wait_until(lambda: index.get_node("node2").pid == cluster.get_pid("node2"))
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
-
-
-@pytest.mark.xfail(
-    reason="a node without an etcd lease counts as lost", raises=pytest.fail.Exception, strict=True
-)
-def test_serving_node_without_etcd_keeps_a_replica_that_has_no_replacement(tmp_path):
-    settings = {
-        "node.lease_ttl_s": 2,
-        "controller.node_replacement_delay_s": 2,
-        "controller.shards_per_node": 0,
-    }
-    with ProxiedCluster(
-        tmp_path / "cluster", nodes=3, workers=1, drives_per_node=1, settings=settings
-    ) as cluster:
-        index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
-        index.build_version()
-
-        def has_replica_on_node2():
-            return any("node2" in shard.assigned_nodes for shard in index.get_served_shards())
-
-        assert [len(shard.assigned_nodes) for shard in index.get_served_shards()] == [3]
-        with cluster.disconnect_etcd("node2"):
-            index.wait_for_node_state("node2", "DOWN")
-            deadline = time.monotonic() + 30
-            wait_until(lambda: not has_replica_on_node2() or time.monotonic() > deadline, 90)
-            if not has_replica_on_node2():
-                pytest.fail("the replica on node2 was retired without a replacement")

@@ -1,12 +1,15 @@
 """Every kind of read is answered during one fault, as the manual's outage table states."""
 
 import contextlib
+import time
 
 import numpy as np
 
 import flashvec
-from harness import wait_until
+from harness import generate_dataset, wait_until
 from harness.exports import build_export
+from harness.served_index import ServedIndex
+from serving_faults.proxied_cluster import ProxiedCluster
 
 
 def draw_mixture(row_count, dimension):
@@ -61,3 +64,51 @@ def test_lost_shard_of_an_index_with_many_upserts_fails_only_its_own_queries(sta
     assert client.get(
         "items", np.r_[:100, len(vectors) - 100 : len(vectors)], timeout=60
     ).found.all()
+
+
+def test_serving_node_without_etcd_keeps_a_replica_that_has_no_replacement(tmp_path):
+    settings = {
+        "node.lease_ttl_s": 2,
+        "controller.node_replacement_delay_s": 2,
+        "controller.shards_per_node": 0,
+    }
+    with ProxiedCluster(
+        tmp_path / "cluster", nodes=3, workers=1, drives_per_node=1, settings=settings
+    ) as cluster:
+        index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+        index.build_version()
+
+        def has_replica_on_node2():
+            return any("node2" in shard.assigned_nodes for shard in index.get_served_shards())
+
+        assert [len(shard.assigned_nodes) for shard in index.get_served_shards()] == [3]
+        with cluster.disconnect_etcd("node2"):
+            index.wait_for_node_state("node2", "DOWN")
+            # The replacement delay has then passed several times.
+            deadline = time.monotonic() + 8
+            wait_until(lambda: not has_replica_on_node2() or time.monotonic() > deadline, 90)
+            assert has_replica_on_node2()
+            cluster.kill("node2")
+            wait_until(lambda: not has_replica_on_node2())
+
+
+def test_node_without_etcd_serves_after_its_peers_and_the_leader_have_restarted(tmp_path):
+    settings = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
+    with ProxiedCluster(
+        tmp_path / "cluster", nodes=3, workers=1, drives_per_node=1, settings=settings
+    ) as cluster:
+        index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+        index.build_version()
+        with cluster.disconnect_etcd("node2"):
+            for name in ("node0", "node1", "controller0"):
+                cluster.kill(name)
+            cluster.restart("node0", "node1", "controller0", wait=False)
+            # An acknowledged change ends every earlier lease.
+            wait_until(lambda: cluster.run("deny", index.name, 2000, check=False).returncode == 0)
+
+            def is_answered():
+                with contextlib.suppress(flashvec.UnavailableError):
+                    return index.check_query(cluster.connect("node2"), 1, timeout=5) is not None
+                return False
+
+            wait_until(is_answered)

@@ -9,10 +9,10 @@
 **Fix.** The leader names the node processes that have saved its term, and a node accepts the term if its own etcd has
 shown one of them. The leader of a restored copy can name only the copy's processes.
 
-**Cost.** 8 bytes for each node in a leader's message. If every peer has also restarted during the partition, the node
-sees exactly what such a copy would send, and still refuses queries.
+**Second fix.** If every peer had also restarted during the partition, the node saw exactly what such a copy would send. A node without a lease
+that hears such a leader now reads its own store once a second, which a restored copy does not write to, and so learns the term.
 
-**Tests.** `ClusterIdentityTest.ANodeAcceptsATermThatARegisteredPeerHasSaved`.
+**Cost.** 8 bytes for each node in a leader's message. A node that lacks the store as well still refuses queries.
 
-`KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachablePeersHaveRestarted` shows the case that remains. The node then knows no process
-that the leader names, exactly as for a controller of a restored copy of the cluster.
+**Tests.** `ClusterIdentityTest.ANodeAcceptsATermThatARegisteredPeerHasSaved`, `TheStoreShowsANewLeadersTermToANodeWhoseUnreachablePeersRestarted`,
+`test_node_without_etcd_serves_after_its_peers_and_the_leader_have_restarted`.

@@ -340,15 +340,14 @@ TEST(CatalogSimulationTest, EvictedNodesServeWithoutAMajorityAndReplaceMembersTh
   }
 }
 
-// An expected failure; see the README. n0 reaches the leader, and should serve.
-TEST(CatalogSimulationTest, KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachablePeersHaveRestarted) {
+TEST(CatalogSimulationTest, TheStoreShowsANewLeadersTermToANodeWhoseUnreachablePeersRestarted) {
   CatalogSimulation simulation(3, 0);
   simulation.Run(seconds(1));
   for (const char* name : {"n1", "n2", CatalogSimulation::kEtcd}) simulation.CutLink("n0", name);
   for (const char* name : {"n1", "n2"}) simulation.StartProcess(name);
   for (const char* name : {"c0", "c1"}) simulation.Crash(name);
   EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
-  EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n1", "n2"));
+  EXPECT_THAT(simulation.ListServingNodes(), SizeIs(3));
   EXPECT_OK(simulation.violation());
 }
 

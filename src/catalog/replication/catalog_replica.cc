@@ -192,6 +192,11 @@ absl::Status CatalogReplica::MergeEtcdRecords(const CatalogRecords& records) {
   return absl::OkStatus();
 }
 
+bool CatalogReplica::NeedsStoredCatalog(LeaseTime now) const {
+  return !is_established() ||
+         (now < untrusted_leader_time_ + kLeaseDuration && ComputeLeaseExpiry() < now);
+}
+
 absl::Status CatalogReplica::SetStoreClusterId(uint64_t cluster_id) {
   store_cluster_id_ = cluster_id;
   return CheckStoreCluster();
@@ -315,9 +320,9 @@ SharedVersion CatalogReplica::FindBaseVersion(const pb::SyncMessage& message) co
   return history_.FindVersion(message.base_digest()).value_or(SharedVersion());
 }
 
-// A node accepts a term only if its etcd or one of its peers has it. A controller of any other term
-// may lead another etcd that was restored from this cluster's snapshot, so it is answered and has
-// no effect. The nodes of such a copy have other incarnations.
+// A node accepts a term only if its etcd, its store or one of its peers has it. A controller of any
+// other term may lead another etcd that was restored from this cluster's snapshot, so it is
+// answered and has no effect. The nodes of such a copy have other incarnations.
 bool CatalogReplica::HasTrustedTerm(const pb::SyncMessage& leader_message) const {
   const VersionMap& versions = leader_message.known_versions();
   const uint64_t term =
@@ -346,7 +351,10 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
     return absl::FailedPreconditionError("base_digest is that of an unknown version");
   }
   RETURN_IF_ERROR(CheckSender(message, **known_version, now));
-  if (message.node_id() == kLeaderId && !HasTrustedTerm(message)) return absl::OkStatus();
+  if (message.node_id() == kLeaderId && !HasTrustedTerm(message)) {
+    untrusted_leader_time_ = now;
+    return absl::OkStatus();
+  }
   Merge(records, IsEmpty(records) ? 0 : message.cluster_id());
   PeerReport& peer = peers_[message.node_id()];
   if (std::exchange(peer.incarnation, message.incarnation()) != message.incarnation()) {

@@ -96,6 +96,9 @@ class CatalogReplica {
   absl::Status MergeEtcdRecords(const CatalogRecords& records);
   absl::Status MergeStoredCatalog(const StoredCatalog& catalog);
   bool has_read_etcd() const { return has_read_etcd_; }
+  // Whether the owner should read the store: until the establishment, and while a node hears only a
+  // leader whose term neither its etcd nor a peer has shown.
+  bool NeedsStoredCatalog(LeaseTime now) const;
   // To be called with the store's owner before its catalog is read. Fails likewise.
   absl::Status SetStoreClusterId(uint64_t cluster_id);
 
@@ -231,6 +234,8 @@ class CatalogReplica {
   // The highest term of a cluster record in this replica's own etcd.
   uint64_t etcd_term_ = 0;
   bool has_read_store_ = false;
+  // Of the last message that failed HasTrustedTerm.
+  LeaseTime untrusted_leader_time_ = LeaseTime::min();
   // At the establishment.
   bool has_read_all_members_ = false;
   uint64_t store_cluster_id_ = 0;

@@ -486,7 +486,8 @@ void CatalogSimulation::ExchangeMessages(const std::string& name, Memory& memory
     CHECK_OK(replica.MergeEtcdRecords(etcd_));
     if (!replica.is_leader()) RegisterNode(name, memory);
   }
-  if (!replica.is_established() && CanReach(name, kStore) && DrawEvent(0.3)) {
+  if (replica.NeedsStoredCatalog(now) && CanReach(name, kStore) &&
+      (replica.is_established() || DrawEvent(0.3))) {
     replica.SetStoreClusterId(kClusterId).IgnoreError();
     replica.MergeStoredCatalog(store_).IgnoreError();
   }

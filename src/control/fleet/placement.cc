@@ -297,7 +297,12 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
   if (CountAcceptingNodes() < required_count) AddReplicasOnDrainingNodes(shard, required_count);
   // Without a replacement, a leaving node keeps its replica.
   if (!remaining_nodes.empty() && remaining_nodes.size() >= required_count) {
-    for (const std::string& node_id : leaving_nodes) RetireReplica(shard, node_id);
+    const size_t full_count = GetReplicaCount(shard) + shard.extra_replica_count();
+    size_t serving_count = remaining_nodes.size();
+    for (const std::string& node_id : leaving_nodes) {
+      if (nodes_.at(node_id).is_answering && serving_count++ < full_count) continue;
+      RetireReplica(shard, node_id);
+    }
   }
   if (has_optional_replicas && remaining_nodes.size() > target_count) {
     const NodeLoads loads = ComputeNodeLoads(shards);

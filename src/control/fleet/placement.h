@@ -29,6 +29,8 @@ struct PlacementNode {
   bool is_leaving = false;
   // Leaving only because it is down.
   bool is_lost = false;
+  // Lost, but answers the leader, as when it is cut off only from etcd. It probably still serves.
+  bool is_answering = false;
   // Has lately had less space than `capacity_bytes` implies.
   bool is_full = false;
   uint64_t capacity_bytes = 0;

@@ -395,6 +395,9 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
           down_times_.try_emplace(node_id, now - recorded_duration).first->second;
       node.is_lost = !node.is_leaving && now - down_time >= options_.node_replacement_delay;
       node.is_leaving |= node.is_lost;
+      node.is_answering = node.is_lost && catalog.FindNode(node_id) != nullptr &&
+                          !catalog.leased_nodes.contains(node_id) &&
+                          !catalog.silent_nodes.contains(node_id);
     }
   }
   return nodes;

@@ -12,6 +12,7 @@
 #include "catalog/replication/process_location.h"
 #include "serve/state/retry_state.h"
 #include "storage/objects/object_store.h"
+#include "util/periodic_thread.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -48,7 +49,7 @@ NodeCatalog::NodeCatalog(const pb::NodeRecord& identity, std::filesystem::path s
       change_signal_(change_signal),
       sync_(CreateReplica(identity, directory_), security,
             std::bind_front(&NodeCatalog::ObserveReplica, this)),
-      store_thread_(std::bind_front(&NodeCatalog::ReadStoreUntilEstablished, this)),
+      store_thread_(std::bind_front(&NodeCatalog::ReadStoreWhenNeeded, this)),
       disk_thread_(std::bind_front(&NodeCatalog::SaveInstalledRecords, this)) {}
 
 void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
@@ -200,16 +201,16 @@ void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
   SaveProcess(saved_process, /*has_stopped=*/true);
 }
 
-void NodeCatalog::ReadStoreUntilEstablished(const std::stop_token& stop_token) {
-  const auto is_established = [](const CatalogReplica& replica, LeaseTime) {
-    return replica.is_established();
+void NodeCatalog::ReadStoreWhenNeeded(const std::stop_token& stop_token) {
+  const auto needs_store = [](const CatalogReplica& replica, LeaseTime now) {
+    return replica.NeedsStoredCatalog(now);
   };
   RetryState retry;
   do {
+    if (!sync_.Read(needs_store)) continue;
     const absl::Status status = sync_.MergeStore(store_, stop_token).status();
     retry.RecordAttempt(AddContext(status, "cannot read the catalog"), Clock::now());
-  } while (!sync_.WaitUntil(is_established, kRetryInterval, stop_token) &&
-           !stop_token.stop_requested());
+  } while (SleepUnlessStopped(kRetryInterval, stop_token));
 }
 
 absl::StatusOr<std::shared_ptr<const Denylist>> NodeCatalog::LoadDenylist(

@@ -67,7 +67,7 @@ class NodeCatalog {
 
  private:
   void ObserveReplica(const CatalogReplica& replica);
-  void ReadStoreUntilEstablished(const std::stop_token& stop_token);
+  void ReadStoreWhenNeeded(const std::stop_token& stop_token);
   void SaveProcess(pb::NodeRecord& saved_process, bool has_stopped);
   void SaveInstalledRecords(const std::stop_token& stop_token);
 
