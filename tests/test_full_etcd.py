@@ -82,6 +82,28 @@ def test_nodes_serve_after_a_rolling_restart(start_cluster, tmp_path, monkeypatc
     assert index.check_queries("node2") == 1
 
 
+def test_nodes_serve_after_a_rolling_restart_with_new_addresses(
+    start_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    names = ["node0", "node1", "node2"]
+    cluster = start_cluster(nodes=len(names), workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    fill_etcd(cluster)
+    for name in names:
+        path = cluster.directory / name / "config.toml"
+        address = cluster.read_config(name)["node"]["grpc_address"]
+        path.write_text(
+            path.read_text().replace(address, address.replace("127.0.0.1", "127.0.0.2"))
+        )
+        assert restart_node(cluster, name, timeout_s=60)
+    # A node whose lease came only from the last restarted peer would lose it.
+    time.sleep(5)
+    for name in names:
+        assert index.check_queries(name) == 1
+
+
 def test_restarted_nodes_route_queries_to_each_other(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
     names = [f"node{number}" for number in range(5)]

@@ -18,7 +18,9 @@ Calling that address whenever a record is missing was rejected: a cluster that i
 
 **Cost.** A node record in each sync message of such a process, until etcd has space.
 
-**Remaining.** The cluster record names no process of 0.3.0, and no new address. An upgrade from 0.3.0, or a restart of all nodes with other
-addresses, therefore still needs space in etcd.
+**New addresses.** The cluster record has only the old ones, so the last node of such a rolling restart reached nobody. A node now calls the address that
+a peer has announced, and saves it in its state directory for its own restart. The store was rejected as a meeting point, because nodes do not write to it.
 
-**Tests.** `test_nodes_serve_after_a_rolling_restart` and `test_restarted_nodes_route_queries_to_each_other`.
+**Remaining.** An upgrade from 0.3.0, or a simultaneous restart of all nodes with other addresses, still needs space in etcd.
+
+**Tests.** `test_nodes_serve_after_a_rolling_restart`, `test_nodes_serve_after_a_rolling_restart_with_new_addresses` and `test_restarted_nodes_route_queries_to_each_other`.

@@ -63,7 +63,8 @@ void CatalogSync::SetPeers(const Catalog& catalog) {
   const std::lock_guard lock(links_mutex_);
   std::erase_if(links_, [&](const auto& entry) {
     const auto peer = peers.find(entry.first);
-    return peer == peers.end() || peer->second->incarnation() != entry.second.incarnation;
+    return peer == peers.end() || peer->second->incarnation() != entry.second.incarnation ||
+           peer->second->addresses().grpc() != entry.second.address;
   });
   std::set<uint64_t> incarnations;
   for (const auto& [node_id, node] : peers) {
@@ -78,7 +79,8 @@ void CatalogSync::SetPeers(const Catalog& catalog) {
 
 void CatalogSync::ConnectLink(const pb::NodeRecord& node, Link& link) {
   link.incarnation = node.incarnation();
-  auto channel = RenewingChannel::Create(node.addresses().grpc(), security_, Role::kCluster);
+  link.address = node.addresses().grpc();
+  auto channel = RenewingChannel::Create(link.address, security_, Role::kCluster);
   if (!channel.ok()) {
     spdlog::error("cannot connect to node {}: {}", node.id(), channel.status().message());
     return;

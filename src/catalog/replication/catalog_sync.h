@@ -71,6 +71,7 @@ class CatalogSync {
  private:
   struct Link {
     uint64_t incarnation = 0;
+    std::string address;
     std::shared_ptr<RenewingChannel> channel;
     std::jthread thread;
   };

@@ -23,6 +23,7 @@ constexpr char kChangesName[] = "catalog-changes";
 // With fewer, the whole catalog is written again.
 constexpr size_t kMinRecordsPerChange = 32;
 constexpr char kProcessName[] = "process";
+constexpr char kPeersName[] = "peers";
 constexpr char kDenylistExtension[] = ".denylist";
 constexpr size_t kChecksumLength = 16;
 
@@ -103,6 +104,14 @@ std::optional<pb::NodeRecord> CatalogDirectory::ReadProcess() const {
 
 absl::Status CatalogDirectory::WriteProcess(const pb::NodeRecord& process) const {
   return WriteMessage(path_ / kProcessName, process);
+}
+
+std::optional<pb::ClusterRecord> CatalogDirectory::ReadPeers() const {
+  return ReadMessage<pb::ClusterRecord>(path_ / kPeersName);
+}
+
+absl::Status CatalogDirectory::WritePeers(const pb::ClusterRecord& peers) const {
+  return WriteMessage(path_ / kPeersName, peers);
 }
 
 std::optional<std::string> CatalogDirectory::ReadDenylist(uint64_t checksum) const {

@@ -3,6 +3,7 @@
 //   catalog             16 hexadecimal digits of the checksum of the rest, then pb::CatalogRecords
 //   catalog-changes     the same with the few records that are newer, if there are many indexes
 //   process             the same with the pb::NodeRecord of the last process that ran here
+//   peers               the same with a pb::ClusterRecord of only the announced `node_processes`
 //   CHECKSUM.denylist   a denylist object
 #pragma once
 
@@ -31,6 +32,9 @@ class CatalogDirectory {
 
   std::optional<pb::NodeRecord> ReadProcess() const;
   absl::Status WriteProcess(const pb::NodeRecord& process) const;
+
+  std::optional<pb::ClusterRecord> ReadPeers() const;
+  absl::Status WritePeers(const pb::ClusterRecord& peers) const;
 
   std::optional<std::string> ReadDenylist(uint64_t checksum) const;
   absl::Status WriteDenylist(std::string_view bytes) const;

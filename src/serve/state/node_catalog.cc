@@ -62,7 +62,14 @@ void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
   }
   latest_.lease->expiry = replica.ComputeLeaseExpiry();
   if (unregistered_peers_ != replica.GetUnregisteredPeers()) {
+    for (const auto& [node_id, record] : replica.GetUnregisteredPeers()) {
+      if (unregistered_peers_[node_id] == record) continue;
+      pb::NodeRecord& process = (*announced_peers_.mutable_node_processes())[node_id];
+      process.set_incarnation(GetMemberIncarnation(*replica.records().cluster, node_id));
+      process.mutable_addresses()->set_grpc(record->addresses().grpc());
+    }
     unregistered_peers_ = replica.GetUnregisteredPeers();
+    install_signal_.Notify();
     change_signal_.Notify();
   }
   if (pb::NodeRecord process = replica.succession().CreateRecord();
@@ -133,6 +140,21 @@ Catalog NodeCatalog::AddUnregisteredPeers(const Catalog& etcd_catalog, Catalog c
   return catalog;
 }
 
+void NodeCatalog::SetPeers(Catalog catalog) {
+  std::unique_lock lock(mutex_);
+  for (const auto& [node_id, process] : announced_peers_.node_processes()) {
+    if (!catalog.HasUnrecordedRestart(node_id) || process.incarnation() == 0 ||
+        process.incarnation() != GetMemberIncarnation(*catalog.cluster, node_id)) {
+      continue;
+    }
+    auto cluster = std::make_shared<pb::ClusterRecord>(*catalog.cluster);
+    *cluster->mutable_node_processes()->at(node_id).mutable_addresses() = process.addresses();
+    catalog.cluster.record = std::move(cluster);
+  }
+  lock.unlock();
+  sync_.SetPeers(catalog);
+}
+
 NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {
   const std::lock_guard lock(mutex_);
   return latest_;
@@ -164,14 +186,25 @@ void NodeCatalog::SaveProcess(pb::NodeRecord& saved_process, bool has_stopped) {
   }
 }
 
+void NodeCatalog::SavePeers(pb::ClusterRecord& saved_peers) {
+  std::unique_lock lock(mutex_);
+  pb::ClusterRecord peers = announced_peers_;
+  lock.unlock();
+  if (!MessageDifferencer::Equals(peers, saved_peers) && directory_.WritePeers(peers).ok()) {
+    saved_peers = std::move(peers);
+  }
+}
+
 void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
   CatalogVersion saved_version;
   CatalogVersion base_version;
   std::set<uint64_t> kept_checksums;
   pb::NodeRecord saved_process;
+  pb::ClusterRecord saved_peers;
   RetryState retry;
   while (install_signal_.WaitForNotification(kRetryInterval, stop_token)) {
     SaveProcess(saved_process, /*has_stopped=*/false);
+    SavePeers(saved_peers);
     std::unique_lock lock(mutex_);
     const CatalogRecords records = installed_.records;
     lock.unlock();

@@ -52,6 +52,8 @@ class NodeCatalog {
   // Adds the records that peers have sent in that way to `catalog`, where `etcd_catalog` lacks
   // them.
   Catalog AddUnregisteredPeers(const Catalog& etcd_catalog, Catalog catalog) const;
+  // CatalogSync::SetPeers, with the addresses that those records have had, also before a restart.
+  void SetPeers(Catalog catalog);
 
   Snapshot GetSnapshot() const;
 
@@ -69,6 +71,7 @@ class NodeCatalog {
   void ObserveReplica(const CatalogReplica& replica);
   void ReadStoreWhenNeeded(const std::stop_token& stop_token);
   void SaveProcess(pb::NodeRecord& saved_process, bool has_stopped);
+  void SavePeers(pb::ClusterRecord& saved_peers);
   void SaveInstalledRecords(const std::stop_token& stop_token);
 
   const pb::NodeRecord& identity_;
@@ -86,6 +89,9 @@ class NodeCatalog {
   pb::NodeRecord process_;
   bool lacks_vote_ = false;
   NodeRecordMap unregistered_peers_;
+  // Has only `node_processes`: the incarnation of each member for which an unregistered successor
+  // votes, with that successor's address.
+  pb::ClusterRecord announced_peers_ = directory_.ReadPeers().value_or(pb::ClusterRecord());
 
   CatalogSync sync_;
   std::jthread store_thread_;

@@ -280,7 +280,7 @@ class CatalogNodeState final : public NodeState {
     // MergeCatalogs keeps the record that a successor has deleted.
     std::erase_if(peer_catalog.nodes,
                   [&](const auto& node) { return update->HasUnrecordedRestart(node.first); });
-    node_catalog_.sync().SetPeers(peer_catalog);
+    node_catalog_.SetPeers(std::move(peer_catalog));
     if (!id_status.ok()) return registration_.Suspend();
     record.set_cluster_id(GetClusterId(snapshot.records));
     record.set_catalog_error(
