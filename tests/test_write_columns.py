@@ -69,6 +69,23 @@ def test_unserved_tag_has_the_columns_of_its_latest_export_after_a_rebuild(clust
     assert np.allclose(rows.vectors, -VECTORS, atol=0.01)
 
 
+def test_stored_version_keeps_its_columns_beside_a_running_build(cluster, tmp_path):
+    path = write_table(tmp_path / "items.parquet", id=IDS, old=list(VECTORS), new=list(-VECTORS))
+    for tag in ("v1", "v2"):
+        build = cluster.build("beside", path, model_tag=tag, embedding_column="old", **OPTIONS)
+    options = {"embedding_column": "new", "no_publish": True, "detach": True}
+    cluster.pause("worker0")
+    try:
+        cluster.build("beside", path, model_tag="v2", **options, **OPTIONS)
+        cluster.run("unpublish", "beside", model_tag="v2")
+        revision = cluster.run_json("upsert", "beside", input=path, model_tag="v2")["revision"]
+    finally:
+        cluster.resume("worker0")
+    cluster.run("publish", "beside", build["version"])
+    rows = cluster.connect().get("beside", IDS, model_tag="v2", min_revision=revision, timeout=60)
+    assert np.allclose(rows.vectors, VECTORS, atol=0.01)
+
+
 def test_upsert_stops_when_the_default_tag_changes(cluster, tmp_path):
     for tag in ("v1", "v2"):
         path = write_table(tmp_path / "items.parquet", id=IDS, v1=list(VECTORS), v2=list(-VECTORS))

@@ -16,10 +16,9 @@ default tag at the start of the command.
 **Fix.**
 
 - Writes and builds fall back to the default column only if no row of any file has the index's column.
-- A tag that is not served has the columns of the latest export in the space that its upserts reach, even while that is built.
-  The first fix took the highest version, which a second test showed can be a `rebuild` of the previous model.
-  If its settings are lost, or its ids come
-  from no column, a column `id` needs `--id-column`.
+- A tag that is not served has the columns of the latest stored export in the space that its upserts reach, or else those of the
+  running build. If its settings are lost, or its ids come from no column, a column `id` needs `--id-column`. The first fix took the
+  running build or the highest version, and a second independent test showed that either can have another model than that space.
 - Each call of `upsert` carries a fingerprint of the tag and the embedding space, and a node refuses it for any other. Sending
   the resolved tag would not cover the unnamed tag or a `publish` into another space, and would change the hash of a repeated call.
 

@@ -4,7 +4,6 @@
 #include <chrono>
 #include <future>
 #include <string>
-#include <tuple>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -33,18 +32,22 @@ uint64_t FindVersionForPendingTag(const pb::IndexRecord& index, const std::strin
   return version;
 }
 
-// Returns the version or the unfinished build with the latest input files among those in the
-// embedding space of `pending`, or 0.
+// Returns the version with the latest input files in the embedding space of `pending`, or else the
+// latest unfinished build in that space, or 0. A build only assumes the space of a stored version,
+// and may have another model.
 uint64_t FindLatestExport(const pb::IndexRecord& index, const WriteSchema& pending) {
-  // Whether it was not cancelled, the build that read the files, and the result.
-  std::tuple<bool, uint64_t, uint64_t> latest;
+  // The build that read the files, and the version.
+  std::pair<uint64_t, uint64_t> latest_version;
   for (const auto& [version, record] : index.versions()) {
     const v1::VersionSummary& summary = record.summary();
     if (summary.model_tag() != pending.model_tag || record.space_id() != pending.space_id) continue;
     const uint64_t build =
         summary.input_version() != 0 ? summary.input_version() : summary.build_version();
-    latest = std::max(latest, {true, build, version});
+    latest_version = std::max(latest_version, {build, version});
   }
+  if (latest_version.second != 0) return latest_version.second;
+  // Whether it was not cancelled, and its number.
+  std::pair<bool, uint64_t> latest_build;
   for (const pb::BuildLogEntry& build : index.build_log()) {
     if (!build.has_model_tag() || build.model_tag() != pending.model_tag ||
         build.space_id() != pending.space_id ||
@@ -53,9 +56,9 @@ uint64_t FindLatestExport(const pb::IndexRecord& index, const WriteSchema& pendi
       continue;
     }
     const bool is_cancelled = build.state() == pb::BuildLogEntry::STATE_CANCELLED;
-    latest = std::max(latest, {!is_cancelled, build.version(), build.version()});
+    latest_build = std::max(latest_build, {!is_cancelled, build.version()});
   }
-  return std::get<2>(latest);
+  return latest_build.second;
 }
 
 void ClearLists(pb::VersionManifest& manifest) {
