@@ -70,7 +70,9 @@ def test_default_build_reads_about_the_bytes_of_a_narrow_one(cluster, summary):
         for k in ks:
             max_bytes = max_ratio * int(get_results_by_k(other)[k]["read_bytes_mean"])
             assert 0 < int(results[k]["read_bytes_mean"]) <= max_bytes, f"k={k}"
-    assert 2 * int(summary["list_bytes"]) <= 1150 * ROW_COUNT
+    # The id index may exceed the budget. Its pages are 90% full of ids and float16 components.
+    min_id_index_bytes = (8 + 2 * DIMENSION) / 0.9 * ROW_COUNT
+    assert 2 * (int(summary["list_bytes"]) - min_id_index_bytes) <= 1150 * ROW_COUNT
     assert " MB " in cluster.run("versions", "items").stdout
 
 
