@@ -340,6 +340,16 @@ TEST_F(LoadedMajorityTest, AShortOutagePublishesNoCanaryWithoutAMajority) {
   EXPECT_EQ(GetCurrentVersion(), 1);
 }
 
+// An expected failure; see the README. Version 1 should stay current.
+TEST_F(ReconcilerTest, KnownIssueAStuckNodeOfTwoLeavesASingleReplica) {
+  for (const char* node_id : {"c", "d"}) KillNode(node_id);
+  PublishVersions(1);
+  stalled_nodes_.insert("b");
+  ASSERT_OK(PublishManually(RegisterVersion()));
+  RunRound(options_.straggler_timeout);
+  EXPECT_EQ(GetCurrentVersion(), 2);
+}
+
 TEST_F(ReconcilerTest, TheShardsOfAStragglerGetASecondReplicaBeforeTheSwitch) {
   PublishVersions(1);
   stalled_nodes_ = {"c"};

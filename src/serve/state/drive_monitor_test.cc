@@ -125,6 +125,13 @@ TEST_F(DriveMonitorTest, ExcludesAHotDriveThatDropsMostReadsAtALowThroughput) {
   EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
 }
 
+// An expected failure; see the README. The drive should be excluded.
+TEST_F(DriveMonitorTest, KnownIssueKeepsASlowHotDriveWithAHighThroughput) {
+  other_activity_.read_count = 300;
+  AddSamples(10, 1, {.read_count = 1500, .latency = milliseconds(30)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
 TEST_F(DriveMonitorTest, KeepsAHotDriveWhoseReadsArriveInBursts) {
   other_activity_.read_count = 40;
   AddSamples(10, 1, {.read_count = 800, .latency = milliseconds(10)});

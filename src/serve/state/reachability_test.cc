@@ -69,6 +69,14 @@ TEST_F(ReachabilityTest, FailedConnectionsHaveNoTimeout) {
   EXPECT_OK(Evaluate().readiness);
 }
 
+// An expected failure; see the README. The node should become unavailable.
+TEST_F(ReachabilityTest, KnownIssueAPortThatIsBlockedLaterIsNotDetected) {
+  for (const char* error : {"", "refused"}) {
+    for (const auto& [node_id, node] : nodes_) reachability_.AddAnswer(node_id, error);
+    EXPECT_OK(Evaluate().availability);
+  }
+}
+
 TEST_F(ReachabilityTest, UnavailableAndOutdatedPeersDoNotCount) {
   nodes_["b"]->set_catalog_error("refused");
   nodes_["c"]->set_catalog_error("refused");
