@@ -42,6 +42,16 @@ def print_result(measurement: str, **fields: object) -> None:
     )
 
 
+def write_rows(path: Path, ids: np.ndarray, vectors: np.ndarray | None, prices: np.ndarray) -> None:
+    columns = {"id": pa.array(ids)}
+    if vectors is not None:
+        columns["embedding"] = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
+    columns["price"] = pa.array(prices)
+    pq.write_table(
+        pa.table(columns), path, row_group_size=50_000, compression="none", use_dictionary=False
+    )
+
+
 class Turnover:
     def __init__(self, options: argparse.Namespace, worker_cpus: list[int]) -> None:
         self.options = options
@@ -58,16 +68,8 @@ class Turnover:
         return self.run_command("bench", INDEX, "--queries", queries, *arguments)
 
     def write_table(self, name: str, ids: np.ndarray, vectors: np.ndarray | None) -> Path:
-        columns = {"id": pa.array(ids)}
-        if vectors is not None:
-            columns["embedding"] = pa.FixedSizeListArray.from_arrays(
-                vectors.ravel(), vectors.shape[1]
-            )
-        columns["price"] = pa.array(self.generator.integers(PRICE_COUNT, size=len(ids)))
         path: Path = self.options.directory / f"{name}.parquet"
-        pq.write_table(
-            pa.table(columns), path, row_group_size=50_000, compression="none", use_dictionary=False
-        )
+        write_rows(path, ids, vectors, self.generator.integers(PRICE_COUNT, size=len(ids)))
         return path
 
     def build_index(self) -> None:
