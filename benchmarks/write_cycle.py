@@ -41,6 +41,7 @@ SEGMENT_SETUP_SECONDS = 10
 KILL_RECOVERY_SECONDS = 5
 RETRY_DELAY_SECONDS = 0.5
 MAX_CALL_ROWS = 10_000
+SEGMENT_FIELDS = ("latency_mean_ms", "cpu_ms_per_query", "lists_per_query", "send_delay_p999_ms")
 DRAINED_NODE, KILLED_NODE = "node0", "node1"
 
 
@@ -182,7 +183,7 @@ class WriteCycle:
             "--start-time", start_time, "--recall-queries", 0, "--request-log", path,
         )  # fmt: skip
         os.sched_setaffinity(0, self.worker_cpus)
-        log = pyarrow.csv.read_csv(path, pyarrow.csv.ReadOptions(use_threads=False))
+        log = pyarrow.csv.read_csv(path)  # type: ignore[attr-defined]
         path.unlink()
         send_times = start_time + log["offset_us"].to_numpy() / 1e6
         is_refused = log["status"].to_numpy() != "OK"
@@ -195,14 +196,13 @@ class WriteCycle:
         print_result(
             "queries", second=number * SEGMENT_SECONDS, upserted=self.upserted_count,
             missed=int(is_missed.sum()), worst_seconds=dict(missed_seconds.most_common(3)),
-            **{name: report[name] for name in ("latency_mean_ms", "cpu_ms_per_query", "lists_per_query", "send_delay_p999_ms")},
-            errors=dict(errors.most_common(2)),
+            **{name: report[name] for name in SEGMENT_FIELDS}, errors=dict(errors.most_common(2)),
         )  # fmt: skip
         return Counter(
             sent=int(is_counted.sum()),
             missed=int((is_missed & is_counted).sum()),
             missed_after_kill=int((is_missed & ~is_counted).sum()),
-            stale=sum(count for error, count in errors.items() if "stale" in error),
+            stale=sum(count for error, count in errors.items() if "behind the writes" in error),
         )
 
     def send_queries(self, rate: float) -> None:
@@ -323,7 +323,8 @@ def main() -> None:
     os.sched_setaffinity(0, other_cpus)
     with run_cluster(
         options.binary, options.directory, "--nodes", options.nodes,
-        "--threads-per-node", options.threads_per_node, "--node-cpus", ",".join(map(str, node_cpus)),
+        "--threads-per-node", options.threads_per_node,
+        "--node-cpus", ",".join(map(str, node_cpus)),
         "--drive-profile", "unlimited", "--workers", len(worker_cpus),
         "--worker-cpus", ",".join(map(str, worker_cpus)), *shlex.split(options.cluster_arguments),
     ):  # fmt: skip

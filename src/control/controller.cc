@@ -171,7 +171,9 @@ class ElectedController final : public Controller {
     const auto write_logs = std::make_shared<FleetWriteLogs>(etcd_, *store_, fleet);
     log_leader_.Exchange(write_logs->leader());
     const auto traffic = std::make_shared<LiveTraffic>(security_, fleet, *store_);
-    const auto builds = BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_,
+    BuildControlOptions build_options = options_.build;
+    build_options.compaction = options_.compaction;
+    const auto builds = BuildManager::Start(build_options, etcd_, leadership->fence(), *store_,
                                             fleet, traffic, write_logs);
     absl::Status status = builds.status();
     std::optional<DriftMonitor> drift_monitor;

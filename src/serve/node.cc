@@ -162,10 +162,15 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
 
   absl::Status StartWritePath(EtcdClient& etcd, ObjectStore& store) {
     ASSIGN_OR_RETURN(log_client_, LogClient::Create(options_.controller_addresses, *security_));
+    std::vector<clockid_t> query_clocks;
+    query_clocks.reserve(threads_.size());
+    for (const auto& thread : threads_) query_clocks.push_back(thread->GetCpuClock());
     log_follower_ = std::make_unique<PollingFollower>(
-        store, *log_client_, options_.state.node_id, [&etcd](const std::string& index) {
+        store, *log_client_, options_.state.node_id,
+        [&etcd](const std::string& index) {
           return FindLogHead(ReadLogHeads(etcd).value_or(pb::LogHeads()), index).value_or(0);
-        });
+        },
+        std::move(query_clocks));
     options_.state.log_follower = log_follower_.get();
     write_service_ = std::make_unique<WriteService>(*log_client_, *log_follower_, [this] {
       const NodeState* state = published_state_;

@@ -48,6 +48,8 @@ uint64_t GetHeapAllocatedBytes() {
   return info.uordblks + info.hblkhd;
 }
 
+void ReleaseLargeBlocksWhenFreed() { mallopt(M_MMAP_THRESHOLD, 128 << 10); }
+
 void UseHugePagesForThreadHeap() {
   char* heap = FindThreadHeap();
   madvise(heap, kHeapBytes, MADV_HUGEPAGE);

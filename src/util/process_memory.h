@@ -11,6 +11,10 @@ uint64_t GetResidentBytes();
 // arena while it walks the free lists, so call it only from time to time.
 uint64_t GetHeapAllocatedBytes();
 
+// Makes every freed block of at least 128 KiB return to the system. glibc otherwise raises that
+// threshold, and each thread's arena then keeps its own peak of such blocks.
+void ReleaseLargeBlocksWhenFreed();
+
 // Backs the calling thread's current 64 MiB of heap with huge pages, where the system allows them.
 // That costs up to 2 MiB of resident memory. The first call also lets every later heap of the
 // process keep up to 64 MiB of freed memory. A query touches hundreds of pages that its lists have

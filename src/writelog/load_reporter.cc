@@ -1,5 +1,6 @@
 #include "writelog/load_reporter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "util/periodic_thread.h"
@@ -35,10 +36,13 @@ void LoadReporter::ReportUntilStopped(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     progress_made_.WaitUntil(lock, stop_token, Clock::now() + interval - kMinInterval,
                              [this] { return has_progress_; });
-    has_progress_ = false;
+    // The leader admits a paced write at a report, so the first ones after a write come sooner.
+    interval = std::exchange(has_progress_, false)
+                   ? 2 * kMinInterval
+                   : std::min(interval + kMinInterval, kMaxInterval);
     lock.unlock();
     if (stop_token.stop_requested()) return;
-    interval = SendReport(stop_token) ? kMaxInterval : kRetryInterval;
+    if (!SendReport(stop_token)) interval = kRetryInterval;
   }
 }
 

@@ -83,6 +83,9 @@ class LogFollower {
   // The leader delays the writes that may not fit `budget`. Null detaches it, and waits for its
   // running call.
   virtual void SetMemoryBudget(WriteMemoryBudget* budget) = 0;
+
+  // The share of the node's CPUs that queries have recently used. Does not block.
+  virtual double GetQueryCpuShare() const { return 0; }
 };
 
 }  // namespace flashvec

@@ -141,12 +141,14 @@ auto PollingFollower::Log::FindSegment(uint64_t revision) const
 }
 
 PollingFollower::PollingFollower(ObjectStore& store, LogClient& client, std::string node_id,
-                                 RecordedHeadReader read_recorded_head)
+                                 RecordedHeadReader read_recorded_head,
+                                 std::vector<clockid_t> query_clocks)
     : store_(store),
       client_(client),
       node_id_(std::move(node_id)),
       read_recorded_head_(std::move(read_recorded_head)),
       reported_thread_count_(GetAvailableCpuCount() / 2),
+      query_usage_(std::move(query_clocks), GetAvailableCpuCount()),
       reporter_(client, [this] { return MeasureLoad(); }),
       apply_pool_(std::max<size_t>(GetAvailableCpuCount(), 4)),
       store_pool_(kStoreThreadCount),
@@ -300,10 +302,12 @@ pb::FollowerLoad PollingFollower::MeasureLoad() {
   pb::FollowerLoad load;
   load.set_follower_id(follower_id_);
   load.set_thread_count(reported_thread_count_);
+  load.set_query_cpu_share(query_cpu_share_ = query_usage_.MeasureShare());
   const std::lock_guard lock(mutex_);
   for (const auto& [index, log] : logs_) {
     for (const std::shared_ptr<Subscription>& subscription : log.subscriptions) {
       pb::IndexLoad& report = (*load.mutable_indexes())[index];
+      report.set_subscription_count(log.subscriptions.size());
       report.set_seconds_per_byte(
           std::max(report.seconds_per_byte(), subscription->seconds_per_byte));
       if (subscription->is_catching_up) {

@@ -14,6 +14,7 @@
 #include <thread>
 #include <vector>
 
+#include "util/cpu_usage_meter.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
 #include "util/steady_condition_variable.h"
@@ -30,14 +31,17 @@ class PollingFollower final : public LogFollower {
   // Returns a committed revision of the index that the store may have lost, or 0. May block.
   using RecordedHeadReader = std::function<uint64_t(const std::string& index)>;
 
-  // Sends nothing until the first subscription. The references must outlive the object.
+  // Sends nothing until the first subscription. The references must outlive the object. Writes give
+  // way to the threads whose CPU clocks are `query_clocks`.
   PollingFollower(ObjectStore& store, LogClient& client, std::string node_id = "",
-                  RecordedHeadReader read_recorded_head = nullptr);
+                  RecordedHeadReader read_recorded_head = nullptr,
+                  std::vector<clockid_t> query_clocks = {});
   ~PollingFollower() override;
 
   std::unique_ptr<LogSubscription> Subscribe(SubscriptionOptions options) override;
   void SetWriteRefusal(const std::string& index, std::string reason) override;
   void SetMemoryBudget(WriteMemoryBudget* budget) override { reporter_.SetMemoryBudget(budget); }
+  double GetQueryCpuShare() const override { return query_cpu_share_; }
 
   // Reads the head from the store, and makes sure that all nodes learn of it. Blocks.
   absl::StatusOr<uint64_t> ReadHeadRevision(const std::string& index);
@@ -133,6 +137,10 @@ class PollingFollower final : public LogFollower {
   std::optional<LeaseTime> disconnection_time_;
   // Ends the running poll, so that the next one brings a changed report.
   std::stop_source poll_cancellation_;
+
+  // Used only by MeasureLoad.
+  CpuUsageMeter query_usage_;
+  std::atomic<double> query_cpu_share_ = 0;
 
   LoadReporter reporter_;
   // Separate pools, so that a stalled store delays no segment from the leader.

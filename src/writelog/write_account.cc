@@ -9,6 +9,9 @@ namespace {
 
 // The unapplied bytes of all indexes, in units of kMaxBacklogBytes.
 constexpr double kMaxNodeBacklogRatio = 4;
+// Writes then get a third of a follower's threads at a utilization of 50%, and all of them below
+// 37%. See journal/write-cycle.md.
+constexpr double kPauseFactor = 3;
 
 }  // namespace
 
@@ -46,15 +49,30 @@ bool WriteAccount::Follower::HasRoom(const FollowedIndex& index, const WriteCost
   return get_node_usage(own_backlog) * static_cast<double>(indexes.size()) < 1;
 }
 
+// The wait of a query grows with u / (1 - u) at a utilization of u, and its sensitivity to further
+// load with about the square of that.
+Duration WriteAccount::Follower::GetQueryPause(const WriteCost& cost,
+                                               const FollowedIndex& index) const {
+  Backlog write;
+  write.AddCost(cost, index.load, index.load.subscription_count());
+  const double busy_ratio = query_cpu_share / (1 - query_cpu_share);
+  return FromSeconds(write.seconds / thread_count *
+                     std::min(kPauseFactor * busy_ratio * busy_ratio, 1 / kMinWriteShare));
+}
+
 void WriteAccount::AddReport(const pb::FollowerLoad& load, TimePoint now) {
   std::erase_if(followers_, [&](const auto& entry) { return !entry.second.IsReporting(now); });
   Follower& follower = followers_[load.follower_id()];
-  Follower previous = std::exchange(
-      follower, {.report_time = now, .thread_count = std::max<double>(1, load.thread_count())});
+  Follower previous =
+      std::exchange(follower, {.report_time = now,
+                               .thread_count = std::max<double>(1, load.thread_count()),
+                               .query_cpu_share = load.query_cpu_share(),
+                               .query_pacing_time = follower.query_pacing_time});
   for (const auto& [name, index_load] : load.indexes()) {
     FollowedIndex& index = follower.indexes[name];
     index.load = index_load;
     index.pacing_time = previous.indexes[name].pacing_time;
+    index.query_pacing_time = previous.indexes[name].query_pacing_time;
     const auto log = logs_.find(name);
     if (log == logs_.end()) continue;
     const std::deque<Commit>& commits = log->second.commits;
@@ -83,8 +101,9 @@ bool WriteAccount::TryAdmit(const std::string& index, const WriteCost& cost, Tim
     const pb::IndexLoad& load = followed.load;
     const bool has_unknown_backlog =
         load.has_applied_revision() && load.applied_revision() < log.commits.front().revision;
-    const bool is_paced =
-        load.is_catching_up() && followed.pacing_time > now + FromSeconds(kMaxBacklogSeconds);
+    const TimePoint max_pacing_time = now + FromSeconds(kMaxBacklogSeconds);
+    const bool is_paced = (load.is_catching_up() && followed.pacing_time > max_pacing_time) ||
+                          followed.query_pacing_time > max_pacing_time;
     if (has_unknown_backlog || is_paced) return false;
     if (load.has_applied_revision() && !follower.HasRoom(followed, cost)) return false;
     readers.emplace_back(&follower, &followed);
@@ -92,6 +111,12 @@ bool WriteAccount::TryAdmit(const std::string& index, const WriteCost& cost, Tim
   log.admitted_cost += cost;
   for (const auto& [follower, followed] : readers) {
     follower->AddCost(cost, *followed);
+    const Duration pause = follower->GetQueryPause(cost, *followed);
+    follower->query_pacing_time = std::max(follower->query_pacing_time, now) + pause;
+    // An index within its equal share does not wait for the bulk loads of others.
+    followed->query_pacing_time =
+        std::min(std::max(followed->query_pacing_time, now) + pause * std::ssize(follower->indexes),
+                 follower->query_pacing_time);
     if (!followed->load.is_catching_up()) continue;
     followed->pacing_time =
         std::max(followed->pacing_time, now) +

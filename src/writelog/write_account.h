@@ -1,6 +1,7 @@
 // The leader's account of the writes that it has admitted and that a node has not yet applied. It
 // admits a write only while those fit each node's free RAM and take the node little time, summed
-// over all indexes. See docs/internals/write-log.md.
+// over all indexes, and at a rate that falls with the node's queries. See
+// docs/internals/write-log.md.
 //
 // The account only delays writes. Its costs are estimates, so a refusal is left to the node, which
 // measures its RAM once it has applied them.
@@ -28,6 +29,8 @@ class WriteAccount {
   static constexpr double kMaxBacklogBytes = 32 << 20;
   // While a subscription catches up, new writes take at most this share of its time.
   static constexpr double kCatchUpWriteShare = 0.25;
+  // Writes keep this share of a follower's threads, however many queries it has.
+  static constexpr double kMinWriteShare = 0.2;
 
   void AddReport(const pb::FollowerLoad& load, TimePoint now);
   // Whether a follower that has caught up with `index` has reported recently. Without one, nothing
@@ -69,15 +72,22 @@ class WriteAccount {
     Backlog backlog;
     // When the writes that were admitted during the catch-up have had their share of the time.
     TimePoint pacing_time;
+    // That of the follower, or the earlier time for an equal share of its threads.
+    TimePoint query_pacing_time;
   };
 
   struct Follower {
     bool IsReporting(TimePoint now) const { return now - report_time < kReportLifetime; }
     bool HasRoom(const FollowedIndex& index, const WriteCost& cost) const;
     void AddCost(const WriteCost& cost, FollowedIndex& index);
+    // The time that the queries get for a write, before the next one is admitted.
+    Duration GetQueryPause(const WriteCost& cost, const FollowedIndex& index) const;
 
     TimePoint report_time;
     double thread_count = 1;
+    double query_cpu_share = 0;
+    // When the pauses for the admitted writes of all indexes end.
+    TimePoint query_pacing_time;
     std::map<std::string, FollowedIndex> indexes;
     // Of all `indexes`.
     Backlog backlog;

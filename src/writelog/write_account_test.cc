@@ -18,6 +18,7 @@ class WriteAccountTest : public testing::Test {
     index_load.set_applied_revision(0);
     index_load.set_seconds_per_byte(kSecondsPerByte);
     index_load.set_delta_count(1);
+    index_load.set_subscription_count(1);
     index_load.set_row_share(1);
     return index_load;
   }
@@ -49,6 +50,41 @@ TEST_F(WriteAccountTest, CountsTheWritesThatNoReportHasSeen) {
   items_.set_applied_revision(1);
   SendReport();
   EXPECT_EQ(CommitCalls("items"), 1);
+}
+
+class WriteAccountPacingTest : public WriteAccountTest {
+ protected:
+  // Returns the calls that each index commits in 30 s, if the follower applies them at once. The
+  // indexes try once in each of their `intervals`, in hundredths of a second.
+  std::map<std::string, int> CountCalls(double query_cpu_share,
+                                        const std::map<std::string, int>& intervals) {
+    load_.set_query_cpu_share(query_cpu_share);
+    std::map<std::string, int> counts;
+    for (int step = 0; step < 3000; ++step) {
+      now_ += std::chrono::milliseconds(10);
+      for (const auto& [index, interval] : intervals) {
+        load_.mutable_indexes()->at(index).set_applied_revision(heads_[index]);
+        SendReport();
+        if (step % interval == 0) counts[index] += CommitCalls(index, kCallCost, /*max_count=*/1);
+      }
+    }
+    return counts;
+  }
+};
+
+TEST_F(WriteAccountPacingTest, SlowsWritesAsQueriesUseMoreCpuButNeverStopsThem) {
+  // One thread can apply 200 calls in that time.
+  EXPECT_EQ(CountCalls(0, {{"items", 15}})["items"], 200);
+  EXPECT_EQ(CountCalls(0.3, {{"items", 15}})["items"], 200);
+  EXPECT_NEAR(CountCalls(0.5, {{"items", 1}})["items"], 200.0 / 3, 2);
+  EXPECT_NEAR(CountCalls(1, {{"items", 1}})["items"], 200 * WriteAccount::kMinWriteShare, 2);
+}
+
+TEST_F(WriteAccountPacingTest, DelaysOnlyTheIndexThatExceedsItsShare) {
+  AddIndex(load_, "users");
+  std::map<std::string, int> counts = CountCalls(0.5, {{"items", 1}, {"users", 200}});
+  EXPECT_EQ(counts["users"], 15);
+  EXPECT_NEAR(counts["items"], 200.0 / 3 - 15, 3);
 }
 
 TEST_F(WriteAccountTest, AdmitsOneCallOfAnySizeAndBoundsTheBytesAtAnySpeed) {

@@ -14,6 +14,7 @@
 #include "control/startup_check.h"
 #include "storage/objects/s3_http_client.h"
 #include "util/open_files.h"
+#include "util/process_memory.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -91,6 +92,8 @@ absl::StatusOr<CommandResult> RunNode(const GlobalOptions& global, const NoArgum
 }
 
 absl::StatusOr<CommandResult> RunController(const GlobalOptions& global, const NoArguments&) {
+  // Writes pass through many threads; see journal/write-cycle.md.
+  ReleaseLargeBlocksWhenFreed();
   ASSIGN_OR_RETURN(const RoleContext role, PrepareRole(global));
   ASSIGN_OR_RETURN(const auto etcd, CreateEtcdClient(role));
   ASSIGN_OR_RETURN(const auto controller,

@@ -45,7 +45,7 @@ class CatchUp {
     for (int count = 0; count < kMaxCompactionCount; ++count) {
       ASSIGN_OR_RETURN(bool is_needed, RefreshVersion());
       if (is_needed) {
-        ASSIGN_OR_RETURN(is_needed, ExceedsBudget(kMaxBudgetShare));
+        ASSIGN_OR_RETURN(is_needed, ExceedsLimits(kMaxBudgetShare, GetUpsertLimit()));
       }
       if (!is_needed) break;
       ASSIGN_OR_RETURN(v1::BuildInfo build,
@@ -97,7 +97,14 @@ class CatchUp {
     return CreateError("the served version changed during its compaction");
   }
 
-  absl::StatusOr<bool> ExceedsBudget(double budget_share) {
+  // Without automatic compactions, a served version has no such limit either.
+  double GetUpsertLimit() const {
+    const CompactionOptions& options = builds_.context().options.compaction;
+    const uint64_t vector_count = index_.versions().at(version_).summary().vector_count();
+    return options.is_enabled ? options.GetUpsertLimit(vector_count) : HUGE_VAL;
+  }
+
+  absl::StatusOr<bool> ExceedsLimits(double budget_share, double max_upsert_count) {
     FleetManager& fleet = builds_.context().fleet;
     ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, fleet.GetClusterStatus());
     const auto is_down = [](const v1::NodeInfo& node) {
@@ -121,8 +128,8 @@ class CatchUp {
     const double row_share = std::min(
         1.0, std::ceil(replica_count / static_cast<double>(nodes.size())) / record.shards_size());
     absl::StatusOr<bool> is_exceeded =
-        ExceedsWriteMemory(builds_.context().store, index_.name(), record.summary(), row_share,
-                           static_cast<uint64_t>(limit_bytes));
+        ExceedsWriteLimits(builds_.context().store, index_.name(), record.summary(), row_share,
+                           static_cast<uint64_t>(limit_bytes), max_upsert_count);
     // A compaction could not read a damaged log either, and the nodes report the damage.
     if (!is_exceeded.ok() && !absl::IsUnavailable(is_exceeded.status())) return false;
     return is_exceeded;
@@ -139,7 +146,8 @@ class CatchUp {
   // A version that fits without the compaction is still loaded.
   absl::Status EvaluateFailure(const v1::BuildInfo& build) {
     if (build.state() != v1::BUILD_STATE_CANCELLED) {
-      ASSIGN_OR_RETURN(const bool is_too_large, ExceedsBudget(/*budget_share=*/1));
+      ASSIGN_OR_RETURN(const bool is_too_large,
+                       ExceedsLimits(/*budget_share=*/1, /*max_upsert_count=*/HUGE_VAL));
       if (!is_too_large) return absl::OkStatus();
     }
     return CreateError(

@@ -1,5 +1,6 @@
-// Compacts a stored version before it is loaded, until the writes that it lacks fit the nodes' RAM.
-// Loaded versions are compacted meanwhile as usual. See docs/internals/compaction.md.
+// Compacts a stored version before it is loaded, until the writes that it lacks fit the nodes' RAM
+// and the limit of upserted rows. Loaded versions are compacted meanwhile as usual. See
+// docs/internals/compaction.md.
 #pragma once
 
 #include <stop_token>

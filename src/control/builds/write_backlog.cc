@@ -1,5 +1,6 @@
 #include "control/builds/write_backlog.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "util/status_macros.h"
@@ -15,11 +16,17 @@ constexpr uint64_t kSampleCountPerLimit = 64;
 
 }  // namespace
 
-absl::StatusOr<bool> ExceedsWriteMemory(ObjectStore& store, std::string_view index,
+absl::StatusOr<bool> ExceedsWriteLimits(ObjectStore& store, std::string_view index,
                                         const v1::VersionSummary& version, double row_share,
-                                        uint64_t limit_bytes) {
+                                        uint64_t limit_bytes, double max_upsert_count) {
   const StoredLog log(store, index);
+  const double max_upsert_bytes =
+      max_upsert_count *
+      static_cast<double>(sizeof(uint64_t) + sizeof(float) * version.dimension());
+  const double sampling_bytes =
+      std::min(static_cast<double>(limit_bytes), max_upsert_bytes) / kSampleCountPerLimit;
   double memory_bytes = 0;
+  double upsert_count = 0;
   // Those that the next sampled segment stands for, so large segments are always sampled.
   uint64_t log_bytes = 0;
   for (uint64_t revision = UINT64_MAX;;) {
@@ -28,14 +35,19 @@ absl::StatusOr<bool> ExceedsWriteMemory(ObjectStore& store, std::string_view ind
     for (const SegmentObject& object : objects) {
       if (object.previous_revision < version.base_revision()) return false;
       log_bytes += object.info.size;
-      if (log_bytes < limit_bytes / kSampleCountPerLimit) continue;
+      if (static_cast<double>(log_bytes) < sampling_bytes) continue;
       ASSIGN_OR_RETURN(const std::vector<Segment> segments, log.ReadSegments({&object, 1}));
+      const double weight = static_cast<double>(log_bytes) / static_cast<double>(object.info.size);
       for (const pb::WriteRecord& record : segments.front().message.records()) {
-        memory_bytes += EstimateWriteCost(record, record.model_tag() != version.model_tag())
-                            .GetBytes(row_share) *
-                        static_cast<double>(log_bytes) / static_cast<double>(object.info.size);
+        const bool ignores_vectors = record.model_tag() != version.model_tag();
+        memory_bytes += weight * EstimateWriteCost(record, ignores_vectors).GetBytes(row_share);
+        if (record.kind() == pb::WRITE_KIND_UPSERT && !ignores_vectors) {
+          upsert_count += weight * record.ids_size();
+        }
       }
-      if (memory_bytes > static_cast<double>(limit_bytes)) return true;
+      if (memory_bytes > static_cast<double>(limit_bytes) || upsert_count > max_upsert_count) {
+        return true;
+      }
       log_bytes = 0;
     }
     if (objects.size() < kListingPageSize || objects.back().previous_revision == 0) return false;

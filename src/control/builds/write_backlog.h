@@ -1,6 +1,7 @@
-// Predicts the RAM that a node needs for the writes that a stored version lacks.
+// Estimates the writes that a stored version lacks.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <string_view>
 
@@ -12,10 +13,10 @@
 namespace flashvec {
 
 // Whether the writes after the base revision of `version` need more than about `limit_bytes` on a
-// node that holds `row_share` of the upserted rows. Lists the log, but reads only a sample of it.
-// Returns the errors of log_reader.h.
-absl::StatusOr<bool> ExceedsWriteMemory(ObjectStore& store, std::string_view index,
+// node that holds `row_share` of the upserted rows, or upsert more than about `max_upsert_count`
+// rows. Lists the log, but reads only a sample of it. Returns the errors of log_reader.h.
+absl::StatusOr<bool> ExceedsWriteLimits(ObjectStore& store, std::string_view index,
                                         const v1::VersionSummary& version, double row_share,
-                                        uint64_t limit_bytes);
+                                        uint64_t limit_bytes, double max_upsert_count = HUGE_VAL);
 
 }  // namespace flashvec

@@ -30,7 +30,7 @@ class WriteBacklogTest : public testing::Test {
   }
 
   bool ExceedsLimit(uint64_t limit_bytes, double row_share = 1) {
-    return ExceedsWriteMemory(store_, "items", version_, row_share, limit_bytes).value();
+    return ExceedsWriteLimits(store_, "items", version_, row_share, limit_bytes).value();
   }
 
   MemoryStore store_;

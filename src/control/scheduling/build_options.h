@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "control/compaction/compaction_options.h"
 #include "util/clock.h"
 
 namespace flashvec {
@@ -24,6 +25,9 @@ struct BuildControlOptions {
 
   // How often the controller looks for expired versions. It also does so when a build ends.
   Duration garbage_collection_interval = std::chrono::seconds(30);
+
+  // The controller copies its own, for the compactions before a version is loaded.
+  CompactionOptions compaction = {};
 };
 
 }  // namespace flashvec

@@ -6,16 +6,6 @@
 #include <utility>
 
 namespace flashvec {
-namespace {
-
-// A system call.
-Duration GetThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
-}  // namespace
 
 Duration PhaseTimer::TakeElapsedTime() {
   const TimePoint now = Clock::now();
@@ -26,12 +16,13 @@ void PhaseTimer::EndPhase(v1::SearchPhase phase) { phase_times_[phase] += TakeEl
 
 void PhaseTimer::StartLocalScans() {
   EndPhase(v1::SEARCH_PHASE_ROUTING);
-  start_cpu_time_ = GetThreadCpuTime();
+  start_cpu_time_ = ReadCpuClock(CLOCK_THREAD_CPUTIME_ID);
 }
 
 void PhaseTimer::EndLocalScans() {
   const Duration elapsed_time = TakeElapsedTime();
-  const Duration busy_time = std::min(GetThreadCpuTime() - start_cpu_time_, elapsed_time);
+  const Duration busy_time =
+      std::min(ReadCpuClock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time_, elapsed_time);
   const Duration scan_time = std::min(std::exchange(scan_time_, {}), busy_time);
   phase_times_[v1::SEARCH_PHASE_SCAN] += scan_time;
   phase_times_[v1::SEARCH_PHASE_THREAD_BUSY] += busy_time - scan_time;

@@ -7,10 +7,24 @@
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+// Writes are applied at idle priority while queries use a share of the CPUs in this range. Below it
+// they find a free CPU, and above it they would only wait for the timeout.
+constexpr double kMinQueryCpuShare = 0.2;
+constexpr double kMaxQueryCpuShare = 0.9;
+// For one batch of records. The first keeps writes visible within a second.
+constexpr Duration kIdleTimeout = std::chrono::milliseconds(250);
+constexpr Duration kReplayIdleTimeout = std::chrono::seconds(2);
+// A smaller write takes less time than a scheduler slice, and is not worth a thread.
+constexpr size_t kMinIdleRowCount = 100;
+
+}  // namespace
 
 DeltaFollower::DeltaFollower(LogFollower& log, const DeltaAssignment& assignment,
                              Callbacks callbacks, std::shared_ptr<DeltaFollower> target)
-    : schema_(GetWriteSchema(*assignment.manifest)),
+    : log_(log),
+      schema_(GetWriteSchema(*assignment.manifest)),
       shard_count_(assignment.manifest->shards_size()),
       callbacks_(std::move(callbacks)),
       target_(std::move(target)),
@@ -76,14 +90,24 @@ void DeltaFollower::FinishChange(std::unique_lock<std::mutex> writer_lock) {
   callbacks_.on_state_change();
 }
 
+TimePoint DeltaFollower::ChooseIdleDeadline() const {
+  const double share = log_.GetQueryCpuShare();
+  if (share < kMinQueryCpuShare || share > kMaxQueryCpuShare) return TimePoint::min();
+  const LogSubscription* subscription = published_subscription_;
+  const bool is_replaying = subscription == nullptr || !subscription->HasCaughtUp();
+  return Clock::now() + (is_replaying ? kReplayIdleTimeout : kIdleTimeout);
+}
+
 void DeltaFollower::ApplyRecords(std::span<const pb::WriteRecord* const> records) {
   std::unique_lock writer_lock(writer_mutex_);
+  const TimePoint idle_deadline = ChooseIdleDeadline();
   for (const pb::WriteRecord* record : records) {
     if (is_stopped_) return;
     if (TryMoveShards()) break;
     ProjectedWrite write = ProjectRecord(*record, schema_);
     const WriteCost cost = EstimateWriteCost(*record, /*ignores_vectors=*/write.vectors.empty());
-    delta_.ApplyWrite(std::move(write), Clock::now());
+    const bool is_large = write.ids.size() >= kMinIdleRowCount;
+    delta_.ApplyWrite(std::move(write), Clock::now(), is_large ? idle_deadline : TimePoint::min());
     const std::lock_guard lock(mutex_);
     costs_.AddWrite(record->revision(), cost);
   }

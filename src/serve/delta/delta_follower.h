@@ -87,11 +87,13 @@ class DeltaFollower {
 
  private:
   void ApplyRecords(std::span<const pb::WriteRecord* const> records);
+  TimePoint ChooseIdleDeadline() const;
   // Requires `writer_mutex_`. Returns whether the target has the rows.
   bool TryMoveShards();
   void FinishChange(std::unique_lock<std::mutex> writer_lock);
   void ReportMemory(size_t byte_count);
 
+  const LogFollower& log_;
   const WriteSchema schema_;
   const uint32_t shard_count_;
   const Callbacks callbacks_;

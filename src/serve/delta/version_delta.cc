@@ -9,6 +9,7 @@
 
 #include "index/attributes/attribute_tuple.h"
 #include "index/id_index/row_record.h"
+#include "serve/state/idle_priority.h"
 
 namespace flashvec {
 namespace {
@@ -90,7 +91,7 @@ VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_c
   Publish();
 }
 
-void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
+void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now, TimePoint idle_deadline) {
   state_.revision = write.revision;
   for (std::string_view tuples = write.tuples; !tuples.empty() && !has_only_shard_rows_;) {
     for (const uint32_t column : write.columns) {
@@ -98,11 +99,12 @@ void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
     }
   }
   if (write.kind == pb::WRITE_KIND_UPSERT) {
-    ApplyUpsert(write);
+    ApplyUpsert(write, idle_deadline);
   } else if (write.kind == pb::WRITE_KIND_UPDATE) {
-    ApplyUpdate(write);
+    ApplyUpdate(write, idle_deadline);
   } else {
-    for (const uint64_t id : write.ids) HideId(id, /*gets_new_row=*/false);
+    RunStepsBehindQueries(write.ids.size(), idle_deadline,
+                          [&](size_t row) { HideId(write.ids[row], /*gets_new_row=*/false); });
   }
   for (auto& [number, shard] : shards_) {
     if (!std::exchange(shard.is_changed, false)) continue;
@@ -115,13 +117,15 @@ void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now) {
   hidden_counts_[write.revision] = state_.hidden_count;
 }
 
-void VersionDelta::ApplyUpdate(const ProjectedWrite& write) {
+void VersionDelta::ApplyUpdate(const ProjectedWrite& write, TimePoint idle_deadline) {
   for (const uint32_t column : write.columns) {
     if (updates_[column] != nullptr || has_only_shard_rows_) continue;
     updates_[column] =
         std::make_unique<ColumnUpdateWriter>(codec_.ToProto().attributes(static_cast<int>(column)));
   }
-  for (std::string_view tuples = write.tuples; const uint64_t id : write.ids) {
+  std::string_view tuples = write.tuples;
+  RunStepsBehindQueries(write.ids.size(), idle_deadline, [&](size_t row) {
+    const uint64_t id = write.ids[row];
     const uint32_t state = id_states_.table().FindValue(id);
     for (const uint32_t column : write.columns) {
       const std::string_view key = ConsumeKey(tuples);
@@ -134,14 +138,16 @@ void VersionDelta::ApplyUpdate(const ProjectedWrite& write) {
         shard->is_changed |= shard->rows.UpdateRow(id, column, key, write.revision);
       }
     }
-  }
+  });
 }
 
-void VersionDelta::ApplyUpsert(ProjectedWrite& write) {
+void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint idle_deadline) {
   state_.has_signed_ids |= write.has_signed_ids;
   const std::span<const float> origin = codec_.ToProto().center();
   std::span<float> vectors = write.vectors;
-  for (std::string_view tuples = write.tuples; const uint64_t id : write.ids) {
+  std::string_view tuples = write.tuples;
+  RunStepsBehindQueries(write.ids.size(), idle_deadline, [&](size_t row) {
+    const uint64_t id = write.ids[row];
     std::string_view tuple = tuples;
     for (size_t i = 0; i < write.columns.size(); ++i) ConsumeKey(tuples);
     tuple.remove_suffix(tuples.size());
@@ -156,11 +162,11 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write) {
     } else if (!is_shard_empty_[shard_number]) {
       state_.has_sharded_rows[shard_number] = true;
       Shard* shard = FindLocalShard(id);
-      if (shard == nullptr) continue;
+      if (shard == nullptr) return;
       shard->is_changed = true;
       rows = &shard->rows;
     }
-    if (has_only_shard_rows_ && rows == &common_rows_) continue;
+    if (has_only_shard_rows_ && rows == &common_rows_) return;
     const float& largest =
         *std::ranges::max_element(vector, {}, [](float x) { return std::abs(x); });
     const float original_largest = largest;
@@ -168,7 +174,7 @@ void VersionDelta::ApplyUpsert(ProjectedWrite& write) {
     const float scale = largest == 0 ? 1 : original_largest / largest;
     for (size_t i = 0; i < origin.size(); ++i) vector[i] -= origin[i];
     rows->InsertRow(id, vector, tuple, write.revision, scale);
-  }
+  });
 }
 
 void VersionDelta::HideId(uint64_t id, bool gets_new_row) {

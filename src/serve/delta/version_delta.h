@@ -89,8 +89,9 @@ class VersionDelta {
                std::span<const uint32_t> local_shards, std::span<const uint32_t> empty_shards = {},
                bool has_only_shard_rows = false);
 
-  // Revisions ascend. Readers see the write after the next Publish.
-  void ApplyWrite(ProjectedWrite write, TimePoint now);
+  // Revisions ascend. Readers see the write after the next Publish. Its rows are applied at idle
+  // priority until `idle_deadline`.
+  void ApplyWrite(ProjectedWrite write, TimePoint now, TimePoint idle_deadline = TimePoint::min());
   // The default `time` withdraws all earlier snapshots.
   void Publish(TimePoint time = TimePoint::min());
   // Both publish. The first takes all shards from `source`, which has applied the same writes. The
@@ -133,8 +134,8 @@ class VersionDelta {
     bool is_changed = false;
   };
 
-  void ApplyUpdate(const ProjectedWrite& write);
-  void ApplyUpsert(ProjectedWrite& write);
+  void ApplyUpdate(const ProjectedWrite& write, TimePoint idle_deadline);
+  void ApplyUpsert(ProjectedWrite& write, TimePoint idle_deadline);
   // Removes the row of `id`, whether it is in the lists or written.
   void HideId(uint64_t id, bool gets_new_row);
   Shard* FindLocalShard(uint64_t id);

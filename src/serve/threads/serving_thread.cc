@@ -3,6 +3,7 @@
 #include <future>
 #include <utility>
 
+#include <absl/log/check.h>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 
@@ -50,6 +51,12 @@ void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
 bool ServingThread::IsIdle() {
   const auto is_idle = [this] { return requests_.GetRunningCount() == 0; };
   return asio::post(io(), asio::use_future(is_idle)).get();
+}
+
+clockid_t ServingThread::GetCpuClock() {
+  clockid_t clock = 0;
+  CHECK_EQ(pthread_getcpuclockid(thread_.native_handle(), &clock), 0);
+  return clock;
 }
 
 void ServingThread::Stop() {

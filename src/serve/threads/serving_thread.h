@@ -26,6 +26,8 @@ class ServingThread {
   bool IsIdle();
   // Fails the running queries and joins the thread. Nothing may be posted afterwards.
   void Stop();
+  // For ReadCpuClock. Requires that the thread is not stopped.
+  clockid_t GetCpuClock();
   asio::io_context& io() { return *context_.io; }
   const ThreadCounters& counters() const { return context_.counters; }
 
