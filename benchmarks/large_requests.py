@@ -123,6 +123,7 @@ def create_cases(client: flashvec.Client, address: str) -> dict[str, Callable[[]
         "vectors-k": prepare_search("items", vectors, MAX_K),
         "union": prepare_search("items", similar_vectors, MAX_K, k_per_vector=MAX_K),
         "union-timeout": prepare_search("items", vectors, MAX_K, k_per_vector=MAX_K, timeout=0.25),
+        "vectors-timeout": prepare_search("items", vectors, 3000, k_per_vector=1000, timeout=0.02),
         "written": prepare_search("written", vectors, WRITTEN_COUNT, k_per_vector=WRITTEN_COUNT),
         "answer": prepare_search("tagged", vectors[0], 1400, **tags),
         "oversized-answer": prepare_search("tagged", vectors[0], 10_000, **tags),

@@ -11,7 +11,7 @@ attributes, lookups, and the JSON of HTTP. The goal is that beside any one valid
 | --- | --- |
 | A loop of short steps: vectors, cached lists, parts of a lookup | It yields after 0.4 ms. The next slice is a ticket of the admission queue, so it waits for more urgent work unless the thread is idle |
 | One long step: starting a plan, selection, merging, attributes | It runs on a helper thread above an estimated 2 ms. The estimate is the sum over all vectors, and stays for the later merges. Interactive steps above 30 ms have their own queue |
-| Scans of several vectors | Four parts of 1 MB of further scanning are in flight, since a poll of the drives scans all lists that have arrived |
+| Scans of several vectors | Four parts of a measured 0.4 ms are in flight, since a poll of the drives scans all lists that have arrived. Parts of a fixed 1 MB still took 5 ms on short codes |
 | Cancellation | It waits for the running computations in their queues, instead of blocking the thread in a destructor. A timer answers the client at the deadline meanwhile |
 | Reads of the id index from the store | Each priority has its own threads, and 128 reads in flight for each serving thread. They hold no ticket, or a slow store would look like an overload |
 | HTTP | Writes, other requests, interactive responses and batch responses each have a pool. The timeout counts from the end of the body |

@@ -97,8 +97,10 @@ AdmissionTicket* AdmissionQueue::FindThrottledTicket() const {
   if (waiting_count_ == 0) return nullptr;
   size_t byte_count = 0;
   for (const auto& [position, ticket] : tickets_) {
-    if (EstimateServiceTime(byte_count) > kMaxRunningWork) break;
-    if (ticket->is_waiting_) return ticket;
+    // A slice adds no reads, so it need not wait for the drives.
+    const bool may_read = EstimateServiceTime(byte_count) <= kMaxRunningWork;
+    if (!may_read && waiting_slice_count_ == 0) break;
+    if (ticket->is_waiting_ && (may_read || ticket->is_slice_)) return ticket;
     byte_count += ticket->byte_count_;
   }
   return nullptr;
@@ -121,6 +123,13 @@ AdmissionTicket::~AdmissionTicket() {
   queue_.tickets_.erase(position_);
   SetWaiting(false);
   ReleaseBytes();
+}
+
+void AdmissionTicket::LowerPriority() {
+  ReleaseBytes();
+  queue_.tickets_.erase(position_);
+  get<Priority>(position_) = Priority::kBatch;
+  queue_.tickets_.emplace(position_, this);
 }
 
 Duration AdmissionTicket::EstimateWait() const {
@@ -231,8 +240,9 @@ void AdmissionTicket::ReleaseBytes() {
 }
 
 void AdmissionTicket::SetWaiting(bool is_waiting) {
-  if (std::exchange(is_waiting_, is_waiting)) --queue_.waiting_count_;
-  if (is_waiting) ++queue_.waiting_count_;
+  const int change = int{is_waiting} - int{std::exchange(is_waiting_, is_waiting)};
+  queue_.waiting_count_ += change;
+  if (is_slice_) queue_.waiting_slice_count_ += change;
 }
 
 void AdmissionTicket::SetBytes(size_t byte_count) {

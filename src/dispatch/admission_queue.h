@@ -55,7 +55,8 @@ class AdmissionQueue {
   explicit AdmissionQueue(EventLoop& loop);
 
   // For work other than reading lists, before each slice of it. Lets the event loop run, and then
-  // waits like a request that starts. Returns DEADLINE_EXCEEDED once `deadline` has passed.
+  // waits until little work is more urgent or the thread is idle. Returns DEADLINE_EXCEEDED once
+  // `deadline` has passed.
   Task<absl::Status> YieldToUrgentWork(Priority priority, TimePoint deadline);
 
   // The time to finish all accepted interactive work.
@@ -96,6 +97,7 @@ class AdmissionQueue {
   absl::btree_map<Position, AdmissionTicket*> tickets_;
   uint64_t ticket_count_ = 0;
   size_t waiting_count_ = 0;
+  size_t waiting_slice_count_ = 0;
   size_t interactive_bytes_ = 0;
   size_t total_bytes_ = 0;
   TimePoint shared_until_;
@@ -126,6 +128,9 @@ class AdmissionTicket {
   // It is refused only if it cannot finish.
   Task<absl::Status> AdmitQueuedQuery(Duration queue_time);
 
+  // Continues as a batch request, without remaining work.
+  void LowerPriority();
+
   // The time to finish the earlier work of the thread.
   Duration EstimateWait() const;
   // Returns RESOURCE_EXHAUSTED if `byte_count` bytes cannot finish behind the earlier work.
@@ -155,7 +160,7 @@ class AdmissionTicket {
   void SetBytes(size_t byte_count);
 
   AdmissionQueue& queue_;
-  const AdmissionQueue::Position position_;
+  AdmissionQueue::Position position_;
   Signal started_;
   bool is_waiting_ = false;
   // That of YieldToUrgentWork.

@@ -77,6 +77,27 @@ TEST_F(AdmissionQueueTest, ASliceWaitsForMoreUrgentWorkOrForAnIdleThread) {
   }
 }
 
+TEST_F(AdmissionQueueTest, AnIdleThreadStartsASliceBehindAnyAmountOfReads) {
+  AddQueries(100, Priority::kBatch, seconds(2));
+  const auto slice = queue_.YieldToUrgentWork(Priority::kBatch, simulator_.GetTime() + seconds(60));
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_TRUE(queue_.HasThrottledRequest());
+  queue_.StartThrottledRequest();
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_FALSE(slice.IsRunning());
+  EXPECT_FALSE(queue_.HasThrottledRequest());
+}
+
+TEST_F(AdmissionQueueTest, AQueryOfLoweredPriorityDelaysNoInteractiveOneNearItsDeadline) {
+  AdmissionTicket ticket(queue_, Priority::kInteractive, simulator_.GetTime() + milliseconds(10));
+  ticket.StartReading(/*byte_count=*/100'000'000);
+  EXPECT_EQ(CountAdmittedQueries(1), 0);
+  ticket.LowerPriority();
+  ticket.StartReading(/*byte_count=*/100'000'000);
+  EXPECT_EQ(CountAdmittedQueries(1), 1);
+  EXPECT_EQ(queue_.GetLoad(), Duration::zero());
+}
+
 TEST_F(AdmissionQueueTest, ShortensTheQueueOnlyDuringASustainedOverload) {
   for (int burst = 0; burst < 10; ++burst) EXPECT_GE(CountAdmittedQueries(20), 11);
   CountAdmittedQueries(500);

@@ -60,6 +60,7 @@ void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchRespon
 SearchTask Coordinator::Search(Query query) {
   ++running_query_count_;
   const absl::Cleanup decrement_count = [this] { --running_query_count_; };
+  const bool is_batch = query.priority == Priority::kBatch;
   absl::Status status = co_await AnswerQuery(query);
 
   const TimePoint now = context_.loop.GetTime();
@@ -72,7 +73,7 @@ SearchTask Coordinator::Search(Query query) {
     context_.counters.RecordQuery(
         pinned.index != nullptr ? pinned.index->name : std::string_view(),
         pinned.version != nullptr ? pinned.data().manifest().model_tag() : std::string_view(),
-        query.priority == Priority::kBatch, status.code(), now - query.arrival_time);
+        is_batch, status.code(), now - query.arrival_time);
   }
   v1::SearchResponse response = std::move(query.response);
   if (query.timing_scan) {

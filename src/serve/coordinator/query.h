@@ -30,14 +30,20 @@ struct NodeAdmission {
 struct Query {
   // Work on a shard fails this early, which is about the time to merge and send an answer.
   static constexpr Duration kReplyMargin = std::chrono::microseconds(200);
+  // Lookups in the store are slow and fail in its outages, so they only protect the node's memory.
+  static constexpr size_t kMaxTupleBytesBeforeStoreReads = size_t{256} << 20;
 
   ShardScope CreateScope(uint32_t shard) const {
     ShardScope scope = {.pinned = pinned,
                         .shard = shard,
                         .deadline = deadline - kReplyMargin,
                         .priority = priority};
-    // The limit would only fail work that needs no message.
-    if (!CanLookUpAttributes()) scope.max_tuple_bytes = SIZE_MAX;
+    // This node's own scans need no message. Their limit only chooses lookups instead.
+    if (!CanLookUpAttributes()) {
+      scope.max_tuple_bytes = SIZE_MAX;
+    } else if (!pinned.data().manifest().id_index().is_on_drives()) {
+      scope.max_tuple_bytes = kMaxTupleBytesBeforeStoreReads;
+    }
     return scope;
   }
 

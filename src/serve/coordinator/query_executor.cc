@@ -130,7 +130,7 @@ Task<absl::Status> QueryExecutor::RunStep() {
   query_.has_oversized_scan = absl::IsResourceExhausted(status) && IsMarkedNotRetryable(status);
   CO_RETURN_IF_ERROR(status);
   // Another shard may have chosen its lists meanwhile.
-  EstimateComputationTime();
+  UpdateComputationTime();
   const auto advance_plan = [this] {
     for (const ShardTask* task : plan_.tasks()) {
       if (IsScanning()) RecordHiddenIds(*task, query_);
@@ -141,13 +141,18 @@ Task<absl::Status> QueryExecutor::RunStep() {
                                                           query_.deadline, computation_time_);
 }
 
-void QueryExecutor::EstimateComputationTime() {
+void QueryExecutor::UpdateComputationTime() {
   Duration time{0};
   for (const ShardTask* task : plan_.tasks()) time += EstimateTaskTime(*task);
   for (const QueryPlan* plan : plan_.active_plans()) {
     time += EstimateWrittenRowTime(plan->written_task().results.rows.size(), /*vector_count=*/0);
   }
   computation_time_ = std::max(computation_time_, time);
+  // Near its deadline, a huge query would otherwise precede all others with its remaining work.
+  if (computation_time_ > kMaxSharedQueueTime && query_.priority == Priority::kInteractive) {
+    query_.priority = Priority::kBatch;
+    ticket_.LowerPriority();
+  }
 }
 
 Task<absl::Status> QueryExecutor::SearchWrittenRows() {
@@ -178,9 +183,10 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
     if (has_slices) CO_RETURN_IF_ERROR(co_await slice.YieldIfExpired());
     if (task->threshold && IsTaskLocal(*task)) CO_RETURN_IF_ERROR(co_await ScoreLocally(*task));
     const bool is_local = !task->threshold && IsTaskLocal(*task);
-    AddToBundle(*task, is_local ? local_bundles : remote_bundles);
+    AddToBundle(*task, is_local ? SIZE_MAX : GetMaxBundleResultCount(query_),
+                is_local ? local_bundles : remote_bundles);
   }
-  EstimateComputationTime();
+  UpdateComputationTime();
   std::vector<ScanDivision> divisions;
   if (IsScanning()) {
     CO_ASSIGN_OR_RETURN(divisions, AdmitLocalScans(local_bundles));
@@ -212,11 +218,12 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
   co_return status;
 }
 
-void QueryExecutor::AddToBundle(ShardTask& task, TaskBundles& bundles) const {
+void QueryExecutor::AddToBundle(ShardTask& task, size_t max_result_count,
+                                TaskBundles& bundles) const {
   const auto accepts_task = [&](const TaskBundle& bundle) {
     size_t result_count = task.limit;
     for (const ShardTask* other : bundle) result_count += other->limit;
-    return bundle.front()->shard == task.shard && result_count <= GetMaxBundleResultCount(query_);
+    return bundle.front()->shard == task.shard && result_count <= max_result_count;
   };
   // The tasks of one vector share no list.
   TaskBundle* bundle = query_.request.vector_count() > 1

@@ -40,9 +40,9 @@ class QueryExecutor {
   bool IsTaskLocal(const ShardTask& task);
   Task<absl::Status> SearchWrittenRows();
   Task<absl::Status> RunShardTasks();
-  // Raises `computation_time_` to that of the current step.
-  void EstimateComputationTime();
-  void AddToBundle(ShardTask& task, TaskBundles& bundles) const;
+  // Raises `computation_time_` to that of the current step. A huge query becomes a batch query.
+  void UpdateComputationTime();
+  void AddToBundle(ShardTask& task, size_t max_result_count, TaskBundles& bundles) const;
   Task<absl::Status> RunRemotely(const TaskBundle& bundle);
   Task<absl::Status> ScoreLocally(ShardTask& task);
   // Returns a division for each of `bundles`, and starts the ticket with the remaining bytes.

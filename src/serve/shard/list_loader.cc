@@ -20,9 +20,13 @@ constexpr size_t kProgressReportBytes = size_t{64} << 10;
 // which the first is not prefetched.
 constexpr int kScanTimeSampleInterval = 13;
 
-// The bytes that a part scans beyond the first scan of each list, which the drive reader limits.
-constexpr size_t kMaxPartBytes = size_t{1} << 20;
+// A part takes about AdmissionQueue::kSliceTime, without the first scan of each list, which the
+// drive reader limits. Until a scan has been timed, it is assumed to take this long for each byte.
+constexpr double kInitialSecondsPerByte = 2e-9;
 constexpr size_t kMaxPendingPartCount = 4;
+// A list counts once toward the thread's time per byte for this many scans, which take about as
+// long as a read from the drives. That time would otherwise overstate the cost of other queries.
+constexpr size_t kScansPerRead = 8;
 // The drive reader orders the delivery of this many cached bytes among the other batches.
 constexpr size_t kMaxCachedSliceBytes = size_t{2} << 20;
 
@@ -162,17 +166,27 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadListsInParts(
     ListConsumer consume_list, absl::FunctionRef<size_t(size_t)> get_scan_count) {
   const size_t list_bytes = scope.data().codec().list_bytes();
   ReadResult result;
+  size_t scan_count = 1;
+  double scan_seconds = kInitialSecondsPerByte * static_cast<double>(list_bytes);
   std::deque<Task<absl::StatusOr<ReadResult>>> parts;
   for (size_t end = 0; end < ids.size() || !parts.empty();) {
     while (end < ids.size() && parts.size() < kMaxPendingPartCount) {
       const size_t begin = end;
       const size_t max_end = std::min(ids.size(), begin + kMaxPartListCount);
-      for (size_t byte_count = 0; end < max_end && byte_count < kMaxPartBytes; ++end) {
-        byte_count += (get_scan_count(end) - 1) * list_bytes;
+      const double max_count = ToSeconds(AdmissionQueue::kSliceTime) * scan_count / scan_seconds;
+      for (size_t count = 0; end < max_end && count <= max_count; ++end) {
+        count += get_scan_count(end) - 1;
       }
-      const auto consume_part = [&consume_list, begin](size_t index, std::string_view list,
-                                                       std::string_view next_data) {
+      const auto consume_part = [&, begin](size_t index, std::string_view list,
+                                           std::string_view next_data) {
+        const TimePoint start_time = Clock::now();
         consume_list(begin + index, list, next_data);
+        const TimePoint end_time = Clock::now();
+        const size_t count = get_scan_count(begin + index);
+        scan_count += count;
+        scan_seconds += ToSeconds(end_time - start_time);
+        if (count <= kScansPerRead) return;
+        ticket.CompleteBytes((count - kScansPerRead) * list_bytes / kScansPerRead, end_time);
       };
       parts.push_back(ReadLists(scope, ids.subspan(begin, end - begin), ticket, consume_part));
     }

@@ -232,8 +232,12 @@ Task<absl::Status> VisitRows(ShardSearcher& searcher, ShardScope scope,
                              absl::FunctionRef<bool(const std::optional<DecodedRow>&)> visit_row) {
   AdmissionQueue& admission = searcher.context().admission;
   const size_t max_id_count = GetMaxLookupIdCount(scope.data().codec());
+  // So few rows take about as long as receiving their request.
+  const bool needs_slices = ids.size() > max_id_count / 8;
   while (!ids.empty()) {
-    CO_RETURN_IF_ERROR(co_await admission.YieldToUrgentWork(scope.priority, scope.deadline));
+    if (needs_slices) {
+      CO_RETURN_IF_ERROR(co_await admission.YieldToUrgentWork(scope.priority, scope.deadline));
+    }
     const std::span part = ids.first(std::min(ids.size(), max_id_count));
     ids = ids.subspan(part.size());
     CO_ASSIGN_OR_RETURN(const auto rows, co_await LookUpRows(searcher, scope, part));
