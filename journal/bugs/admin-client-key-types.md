@@ -1,4 +1,4 @@
-# Python's AdminClient cannot connect to an Ed25519 or P-521 certificate
+# Python's AdminClient could not connect to an Ed25519 or P-521 certificate
 
 **Found by** an independent tester (a model).
 
@@ -6,7 +6,10 @@
 
 **Cause.** Presumably the signature algorithms that BoringSSL in the `grpcio` wheel offers.
 
-**Open.** No fix was tried: `grpc.ssl_channel_credentials` has no parameter for them, so it needs another transport.
+**Fix.** `grpc.ssl_channel_credentials` has no parameter for them. So gRPC connects to a Unix socket that only its own process may use, and a
+thread forwards the bytes through Python's `ssl` module. That also resolves the host name for each connection, without gRPC's backoff.
 
-**Test.** `test_admin_client_connects_with_every_key_type`, which may fail for these two types. It passes with
-conda-forge's `grpcio`, which the tests use.
+**Cost.** A thread for each controller. Searches and writes do not use it.
+
+**Test.** `test_admin_tls.py`. With `grpcio` 1.86.1 of PyPI, the two key types failed before the fix and pass now. With conda-forge's
+`grpcio`, which CI uses, they passed before too.

@@ -17,6 +17,6 @@ to etcd and between nodes. The test's 11 lookups now take under 10 s.
 Calls to controllers also treat `INTERNAL`, which gRPC returns if a proxy resets the stream, as an attempt without a result. It
 was reported as a definite failure, even after a commit.
 
-**Cost.** More connection attempts to a server that is down. Python's `AdminClient` keeps gRPC's backoff.
+**Cost.** More connection attempts to a server that is down. Without TLS, Python's `AdminClient` keeps gRPC's backoff.
 
 **Tests.** `test_lookups_of_a_missing_controller_name_do_not_become_rare` and `test_reset_stream_is_an_unknown_outcome`.

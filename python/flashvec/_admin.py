@@ -11,6 +11,7 @@ import grpc
 from google.protobuf.message import Message
 
 from flashvec._connection import (
+    ControllerChannel,
     Credentials,
     PathLike,
     get_security_arguments,
@@ -135,7 +136,7 @@ class AdminClient:
         credentials = Credentials(token, tls_ca_file, allow_insecure)
         self._metadata = credentials.get_metadata()
         self._channels = [
-            credentials.open_channel(address) for address in list_addresses(controllers)
+            ControllerChannel(address, credentials) for address in list_addresses(controllers)
         ]
         self._leader_index = 0
         self._failover_timeout = failover_timeout
@@ -510,7 +511,7 @@ class AdminClient:
             try:
                 return response_type.FromString(
                     _send_request(
-                        channel, method, request, timeout=timeout, metadata=self._metadata
+                        channel.channel, method, request, timeout=timeout, metadata=self._metadata
                     )
                 )
             except grpc.RpcError as error:
@@ -524,6 +525,7 @@ class AdminClient:
             deadline = deadline or time.monotonic() + self._failover_timeout
             failure_count += 1
             if failure_count >= len(self._channels) and time.monotonic() >= deadline:
+                message = channel.get_connection_error() or message
                 raise UnavailableError(f"no leading controller answered ({message})")
             self._leader_index = (leader_index + 1) % len(self._channels)
             time.sleep(_RETRY_DELAY_SECONDS)

@@ -3,6 +3,7 @@
 import ipaddress
 import os
 import tomllib
+import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import Any
 import grpc
 
 from flashvec._errors import InvalidArgumentError
+from flashvec._tls_tunnel import TlsTunnel
 
 PathLike = str | os.PathLike[str]
 
@@ -67,12 +69,17 @@ def list_addresses(addresses: str | Sequence[str]) -> list[str]:
     return result
 
 
-def _is_loopback(address: str) -> bool:
+def _split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not host or not port.isdigit():
         raise InvalidArgumentError(f'address {address!r} is not of the form "host:port"')
+    return host.strip("[]"), int(port)
+
+
+def _is_loopback(address: str) -> bool:
+    host, _ = _split_address(address)
     try:
-        return ipaddress.ip_address(host.strip("[]")).is_loopback
+        return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
 
@@ -96,3 +103,26 @@ class Credentials:
                 f"{address} is not a loopback address; pass tls_ca_file, or allow_insecure=True"
             )
         return grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+
+
+class ControllerChannel:
+    """A channel that accepts every certificate that the command line accepts."""
+
+    def __init__(self, address: str, credentials: Credentials) -> None:
+        self._tunnel = None
+        if credentials.tls_ca_file is None:
+            self.channel = credentials.open_channel(address)
+            return
+        self._tunnel = TlsTunnel(*_split_address(address), credentials.tls_ca_file)
+        weakref.finalize(self, self._tunnel.close)
+        options = (*_CHANNEL_OPTIONS, ("grpc.default_authority", address))
+        self.channel = grpc.insecure_channel(self._tunnel.target, options)
+
+    def get_connection_error(self) -> str:
+        """Returns the cause of a failed connection if gRPC's errors lack it."""
+        return self._tunnel.connection_error if self._tunnel else ""
+
+    def close(self) -> None:
+        self.channel.close()
+        if self._tunnel:
+            self._tunnel.close()
