@@ -32,3 +32,5 @@ def test_canary_that_takes_the_drive_space_of_compactions_does_not_stop_the_writ
     for _ in range(24):
         wait_until(try_upsert, 300)
     assert "too little drive space" in cluster.read_log("controller0")
+    assert "canary" not in cluster.get_versions_by_state("items")
+    assert cluster.get_versions_by_state("items")["standby"]["summary"]["input_version"] in (0, 1)

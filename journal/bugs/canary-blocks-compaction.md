@@ -9,4 +9,7 @@ Found by an independent test (a model).
 
 **Fix.** A publication that is refused for space counts. The cost is that version, which is unloaded only when the writes' RAM is three quarters full.
 
+A second test found that the standby was unloaded, and `rollback` failed, although the canary's space would have sufficed. After a refusal for space,
+the canary now goes first, and the refused compactions are repeated before anything else is unloaded.
+
 **Test.** `tests/test_compaction_space.py`.

@@ -139,9 +139,17 @@ std::optional<VersionKey> SelectVersionToUnload(const Candidates& candidates,
       largest = std::max(largest, {writes.memory_bytes(), candidate->first});
     }
     const uint64_t quarter_bytes = node.write_memory_budget_bytes() / 4;
-    if (node.write_memory_bytes() > 3 * quarter_bytes && expendable_bytes > quarter_bytes) {
-      return largest.second;
+    if (node.write_memory_bytes() <= 3 * quarter_bytes || expendable_bytes <= quarter_bytes) {
+      continue;
     }
+    const VersionKey& key = largest.second;
+    const auto canary = std::ranges::find_if(candidates, [&](const auto& entry) {
+      return entry.first.first == key.first && entry.second.is_canary;
+    });
+    const CompactionCandidate& candidate = candidates.at(key);
+    return candidate.lacks_space && !candidate.is_canary && canary != candidates.end()
+               ? canary->first
+               : key;
   }
   return std::nullopt;
 }

@@ -30,6 +30,8 @@ struct CompactionCandidate {
   uint64_t expired_revision_count = 0;
   // It is not serving, and its last compaction failed.
   bool is_expendable = false;
+  // That compaction lacked drive space.
+  bool lacks_space = false;
   bool is_serving = false;
   std::string model_tag;
   // Of its running compaction, or 0.
@@ -49,6 +51,7 @@ CompactionState DescribeCompactions(const CompactionOptions& options,
                                     std::span<const v1::NodeStats> nodes);
 
 // Returns the largest expendable candidate of a node on which those are about to stop all writes.
+// If that one lacks drive space, returns a canary of its index instead, which no rollback needs.
 std::optional<VersionKey> SelectVersionToUnload(
     const std::map<VersionKey, CompactionCandidate>& candidates,
     std::span<const v1::NodeStats> nodes);

@@ -133,6 +133,7 @@ void Compactor::TrackCompactions(const pb::IndexRecord& index, IndexWriteReport&
     }
     candidate.is_canary = index.tags().at(summary.model_tag()).canary_version() == version;
     candidate.is_expendable = attempts.has_failed && !candidate.is_serving;
+    candidate.lacks_space = attempts.lacks_space;
     candidate.expired_revision_count =
         std::max(index.expired_revision(), summary.base_revision()) - summary.base_revision();
     if (attempts.build_version != 0) {
@@ -147,12 +148,15 @@ void Compactor::RecordResult(const std::string& index, Attempts& attempts) {
   v1::GetBuildRequest request;
   request.set_index(index);
   request.set_version(std::exchange(attempts.build_version, 0));
+  const bool precedes_unload = std::exchange(attempts.precedes_unload, false);
   const absl::StatusOr<v1::BuildInfo> build = builds_.GetBuild(request);
   if (!build.ok()) return attempts.RecordFailure(SanitizeMessage(build.status().message()), {});
   // A publication that lacks space stays refused, unlike one that another has superseded.
-  attempts.has_failed =
-      build->state() == v1::BUILD_STATE_FAILED ||
+  attempts.lacks_space =
+      build->state() != v1::BUILD_STATE_FAILED &&
       static_cast<absl::StatusCode>(build->error_code()) == absl::StatusCode::kResourceExhausted;
+  if (precedes_unload && std::exchange(attempts.lacks_space, false)) return;
+  attempts.has_failed = build->state() == v1::BUILD_STATE_FAILED || attempts.lacks_space;
   if (build->error_code() != 0) {
     attempts.RecordFailure(build->error(), FromSeconds(build->elapsed_seconds()));
   }
@@ -179,8 +183,16 @@ void Compactor::UnloadVersion(const VersionKey& key) {
   request.set_version(key.second);
   request.set_mode(v1::PUBLISH_MODE_UNLOAD);
   const absl::Status status = fleet_.Publish(request, /*stop_token=*/{}).status();
-  spdlog::warn("unloading version {} of index {}, whose writes cannot be compacted: {}; result: {}",
+  spdlog::warn("unloading version {} of index {}, since writes cannot be compacted: {}; result: {}",
                key.second, key.first, attempts_.at(key).error, status.ToString());
+  if (!status.ok()) return;
+  // The freed space may suffice, so no other version is unloaded before another attempt.
+  for (auto& [other_key, attempts] : attempts_) {
+    attempts.precedes_unload = attempts.build_version != 0;
+    if (!std::exchange(attempts.lacks_space, false)) continue;
+    attempts.has_failed = false;
+    attempts.retry_time = Clock::now();
+  }
 }
 
 void Compactor::Attempts::RecordFailure(std::string message, Duration attempt_duration) {

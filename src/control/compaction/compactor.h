@@ -32,6 +32,9 @@ class Compactor {
     std::string error;
     // The last one failed, as opposed to being superseded or cancelled.
     bool has_failed = false;
+    bool lacks_space = false;
+    // A version was unloaded during the unfinished one.
+    bool precedes_unload = false;
     Duration backoff{};
     TimePoint retry_time;
   };
