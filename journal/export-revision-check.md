@@ -36,7 +36,8 @@ fewer than 1 of n builds, at any rate.
 | --- | --- |
 | Up to 32 of each of the last calls, and 512 in all | Used at first. Upserts without a change filled the sample, and the one changed row of a large call was not in it |
 | Every id since the served export | By arithmetic, a day of 10 million written ids takes hours of lookups in S3 |
-| **All ids of the last writes: 1,024, 8,192 and then 65,536, until 256 rows are evidence** | Chosen. Ids with the same page share a read |
+| All ids of the last writes: 1,024, 8,192 and then 65,536, until 256 rows are evidence | Used next. Ids with the same page share a read. 150,000 updates without an effect hid 100 lost deletes |
+| **Those, and then a uniform sample of 65,536 older ids** | Chosen. It has every id up to 131,072. Among n older ids, it misses m lost ones with probability (1 - 65,536 / n)^m |
 
 | Writes before the served export | Outcome |
 | --- | --- |
@@ -49,11 +50,13 @@ fewer than 1 of n builds, at any rate.
 | Option | Outcome |
 | --- | --- |
 | In the scan stage | Fails early, but needs a new blob in every scan task, and accepting the export takes another build |
-| **At the publication, through the id index** | Chosen. Usually up to 2,048 lookups in the store, and 150,000 at most. The log is read from the base revision of an earlier version, at most 1 GiB before the revision, up to the start of the build. `publish --allow-stale-export` accepts the stored version |
+| **At the publication, through the id index** | Chosen. Usually up to 2,048 lookups in the store, and 410,000 at most. The log is read from the base revision of an earlier version, at most 1 GiB before the revision, up to the start of the build. `publish --allow-stale-export` accepts the stored version |
 
 ## Limits
 
+No exact check exists. An export that lacks the last insert, and one whose source has removed that row, are the same bytes.
+
 The check misses lost updates and replacements whose earlier values no stored version has, lost writes that are a minority of every suffix or
-no more than the source usually undoes, those before the last 65,536 ids or 1 GiB, and trimmed ones. It compares nothing if the log or the served manifest is damaged, because a build
+no more than the source usually undoes, those outside the sample or before the last 1 GiB, and trimmed ones. It compares nothing if the log or the served manifest is damaged, because a build
 from an export is the repair. A source that resets a written value to its earlier one each day needs the option each day,
 and one that undoes only its last writes needs it on that day.

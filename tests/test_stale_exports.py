@@ -176,6 +176,17 @@ def test_unchanged_rows_do_not_hide_an_earlier_lost_write(cluster):
     assert f"such as that of id {ROW_COUNT}," in error
 
 
+def test_lost_writes_are_found_before_more_ids_than_the_check_compares(cluster):
+    source = Source(cluster, "distant")
+    options = source.export_rows()
+    source.client.delete("distant", range(100))
+    # An update of an absent id changes nothing.
+    for ids in np.split(10**6 + np.arange(150_000), 15):
+        revision = source.client.update("distant", ids, {"price": np.zeros_like(ids)})
+    error = cluster.run_failing("build", "distant", **options | {"as_of_revision": revision})
+    assert "sampled writes from revision 1 on" in error
+
+
 def test_only_changed_row_of_a_large_call_is_found(cluster):
     source = Source(cluster, "large")
     source.insert_row(0)

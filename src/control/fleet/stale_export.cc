@@ -22,6 +22,7 @@
 #include "index/id_index/row_record.h"
 #include "storage/objects/row_records.h"
 #include "storage/objects/version_files.h"
+#include "util/hash.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
 #include "writelog/row_change.h"
@@ -32,6 +33,7 @@ namespace {
 
 // The ids of the last writes are compared until this many rows show whether the export has them.
 // The limits grow by kGrowthFactor in each round; the last has 65,536 ids and 1 GiB of the log.
+// A further round adds a uniform sample of as many older ids.
 constexpr size_t kSufficientRowCount = 256;
 constexpr size_t kFirstIdCount = 1024;
 constexpr size_t kFirstSegmentCount = 1024;
@@ -225,27 +227,32 @@ absl::StatusOr<uint64_t> FindLogStart(ObjectStore& store, const pb::VersionManif
 struct WrittenIds {
   // Distinct.
   std::vector<uint64_t> ids;
-  // No other id was written between this revision and the export.
+  // No other id was written between this revision and the export, unless older ids are sampled.
   uint64_t after_revision = 0;
   // That of the oldest of those writes, of which only some ids may be included.
   uint64_t first_revision = 0;
 };
 
 absl::StatusOr<WrittenIds> ListWrittenIds(ObjectStore& store, const pb::VersionManifest& manifest,
-                                          uint64_t min_revision, size_t scale) {
+                                          uint64_t min_revision, size_t scale,
+                                          bool samples_older_ids) {
   ASSIGN_OR_RETURN(const uint64_t start_revision,
                    FindLogStart(store, manifest, min_revision, scale));
   absl::flat_hash_map<uint64_t, uint64_t> revisions_by_id;
   WrittenIds written{.after_revision = start_revision, .first_revision = start_revision + 1};
   const size_t max_id_count = scale * kFirstIdCount;
+  // Those with the lowest hashes, by hash.
+  std::map<uint64_t, uint64_t> older_ids;
   const auto erase_oldest_ids = [&] {
     std::vector<std::pair<uint64_t, uint64_t>> entries;
     for (const auto [id, revision] : revisions_by_id) entries.emplace_back(revision, id);
     const auto first_kept = entries.end() - static_cast<ptrdiff_t>(max_id_count);
     std::ranges::nth_element(entries, first_kept);
-    written.first_revision = written.after_revision = first_kept->first;
+    if (!samples_older_ids) written.first_revision = written.after_revision = first_kept->first;
     for (auto entry = entries.begin(); entry != first_kept; ++entry) {
       revisions_by_id.erase(entry->second);
+      if (samples_older_ids) older_ids.emplace(MixBits(entry->second), entry->second);
+      if (older_ids.size() > max_id_count) older_ids.erase(std::prev(older_ids.end()));
     }
   };
   const auto add_ids = [&](const pb::WriteRecord& record) {
@@ -257,6 +264,9 @@ absl::StatusOr<WrittenIds> ListWrittenIds(ObjectStore& store, const pb::VersionM
       ReadLogRecords(store, manifest.index(), start_revision, manifest.export_revision(), add_ids));
   if (revisions_by_id.size() > max_id_count) erase_oldest_ids();
   for (const auto [id, revision] : revisions_by_id) written.ids.push_back(id);
+  for (const auto [hash, id] : older_ids) {
+    if (!revisions_by_id.contains(id)) written.ids.push_back(id);
+  }
   return written;
 }
 
@@ -427,8 +437,10 @@ absl::StatusOr<WriteSample> SampleWrites(ObjectStore& store, const pb::VersionMa
                                          uint64_t min_revision) {
   WriteSample sample{.written = {.after_revision = min_revision}};
   if (manifest.export_revision() <= min_revision) return sample;
-  for (size_t scale = 1; scale <= kMaxScale; scale *= kGrowthFactor) {
-    ASSIGN_OR_RETURN(sample.written, ListWrittenIds(store, manifest, min_revision, scale));
+  for (size_t scale = 1; scale <= kMaxScale * kGrowthFactor; scale *= kGrowthFactor) {
+    ASSIGN_OR_RETURN(sample.written,
+                     ListWrittenIds(store, manifest, min_revision, std::min(scale, kMaxScale),
+                                    /*samples_older_ids=*/scale > kMaxScale));
     ASSIGN_OR_RETURN(sample.evidence, CollectEvidence(store, manifest, earlier_versions,
                                                       sample.written, min_revision));
     if (sample.written.after_revision == min_revision || sample.IsSufficient()) break;
