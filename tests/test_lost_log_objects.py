@@ -101,6 +101,16 @@ def test_build_of_a_current_export_loses_no_write(start_cluster, kind):
     assert index.client.delete("items", [3], request_id="delete-3") == 3
 
 
+def test_verify_and_export_ids_report_a_lost_end(start_cluster, tmp_path):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    restart_processes(cluster, ["controller0"], lambda: damage_log(index, "missing_end"))
+    admin = cluster.connect_admin()
+    wait_until(lambda: admin.get_index("items").revision == 10)
+    assert "DATA_LOSS" in cluster.run_failing("verify", "items")
+    assert "DATA_LOSS" in cluster.run_failing("export-ids", "items", output=tmp_path / "ids.csv")
+
+
 def test_a_stored_version_shows_the_loss_without_etcd(start_cluster):
     index = start_index(start_cluster)
     cluster = index.cluster

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import signal
 
 import numpy as np
@@ -10,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import flashvec
+from harness import run_flashvec
 
 ROW_COUNT = 1000
 DIMENSION = 8
@@ -272,6 +274,24 @@ def test_continuation_is_refused_after_a_drop(cluster, tmp_path, command):
     cluster.run("drop", index)
     cluster.build(index, path, k_range="1:1")
     assert "do not match" in cluster.run_failing(command, index, **options)
+
+
+def test_continuation_without_controllers_is_refused_after_a_drop(cluster, tmp_path):
+    index, path = "dropped_without_controllers", tmp_path / "rows.parquet"
+    pq.write_table(pa.table({"id": range(200), "embedding": list(draw_vectors(200))}), path)
+    config_path = cluster.directory / "nodes.toml"
+    config, count = re.subn(r"controllers = \[[^]]*]", "", cluster.config_path.read_text())
+    assert count == 1
+    config_path.write_text(config)
+    arguments = ["--config", config_path, "--json", "delete", index, 1, 2]
+    cluster.build(index, path, k_range="1:1")
+    checksum = json.loads(run_flashvec(*arguments).stdout)["written_rows_checksum"]
+    options = {"skip_rows": 2, "skipped_rows_checksum": checksum}
+    run_flashvec(*arguments, **options)
+    cluster.run("drop", index)
+    cluster.build(index, path, k_range="1:1")
+    process = run_flashvec(*arguments, check=False, **options)
+    assert "do not match" in process.stdout + process.stderr
 
 
 def test_command_names_the_rows_with_an_unknown_outcome(cluster, index):

@@ -6,10 +6,8 @@
 
 **Cause.** The checksum of the skipped rows covered the name of the index, but not its drops.
 
-**Fix.** It includes `last_dropped_version`.
+**Fix.** It includes `last_dropped_version`. A command without `cluster.controllers` asks the nodes for it.
 
-**Cost.** One call to the controller for each write command.
+**Cost.** One call to the controller, or to the configured nodes, for each write command.
 
-**Limits.** A command without `cluster.controllers` cannot make that call, and detects no drop.
-
-**Test.** `test_continuation_is_refused_after_a_drop`.
+**Test.** `test_continuation_is_refused_after_a_drop` and the test after it.

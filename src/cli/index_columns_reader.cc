@@ -21,7 +21,7 @@ namespace {
 constexpr auto kNodeTimeout = std::chrono::seconds(5);
 
 // Returns the first answer of the configured nodes, unless all of them fail.
-std::optional<IndexColumns> ReadColumnsFromNodes(const ClusterConnection& cluster,
+std::optional<pb::GetPlacementResponse> AskNodes(const ClusterConnection& cluster,
                                                  const VersionSelector& selector) {
   pb::GetPlacementRequest request;
   request.set_index(selector.index);
@@ -29,18 +29,15 @@ std::optional<IndexColumns> ReadColumnsFromNodes(const ClusterConnection& cluste
   request.set_version(selector.version);
   request.set_needs_columns(true);
   asio::io_context context;
-  std::optional<IndexColumns> columns;
+  std::optional<pb::GetPlacementResponse> answer;
   std::vector<std::unique_ptr<RpcChannel>> channels;
   size_t reply_count = 0;
   const auto accept_reply = [&](absl::StatusOr<std::string_view> bytes) {
     pb::GetPlacementResponse response;
     if (bytes.ok() && response.ParseFromString(*bytes) && response.has_columns()) {
-      const auto& names = response.columns().attribute_names();
-      columns = {.id_column = response.columns().id_column(),
-                 .may_have_unused_id_column = response.columns().may_have_unused_id_column(),
-                 .attribute_names = {names.begin(), names.end()}};
+      answer = std::move(response);
     }
-    if (++reply_count == channels.size() || columns) context.stop();
+    if (++reply_count == channels.size() || answer) context.stop();
   };
   for (const std::string& address : cluster.config().native_addresses) {
     auto channel =
@@ -50,7 +47,7 @@ std::optional<IndexColumns> ReadColumnsFromNodes(const ClusterConnection& cluste
     channels.back()->Call(pb::NODE_METHOD_GET_PLACEMENT, request, accept_reply);
   }
   if (!channels.empty()) context.run_for(kNodeTimeout);
-  return columns;
+  return answer;
 }
 
 absl::StatusOr<IndexColumns> ReadColumnsOfRunningBuild(const ClusterConnection& cluster,
@@ -76,7 +73,12 @@ absl::StatusOr<IndexColumns> ReadColumnsOfRunningBuild(const ClusterConnection& 
 
 absl::StatusOr<IndexColumns> ReadIndexColumns(const ClusterConnection& cluster,
                                               const VersionSelector& selector) {
-  if (const auto columns = ReadColumnsFromNodes(cluster, selector)) return *columns;
+  if (const auto answer = AskNodes(cluster, selector)) {
+    const auto& names = answer->columns().attribute_names();
+    return IndexColumns{.id_column = answer->columns().id_column(),
+                        .may_have_unused_id_column = answer->columns().may_have_unused_id_column(),
+                        .attribute_names = {names.begin(), names.end()}};
+  }
   absl::StatusOr<pb::IndexSchema> schema = cluster.ReadSchema(selector.index, selector.model_tag);
   if (selector.model_tag.empty() &&
       (absl::IsNotFound(schema.status()) || absl::IsFailedPrecondition(schema.status()))) {
@@ -87,6 +89,13 @@ absl::StatusOr<IndexColumns> ReadIndexColumns(const ClusterConnection& cluster,
   }
   RETURN_IF_ERROR(schema.status());
   return GetIndexColumns(schema->manifest());
+}
+
+absl::StatusOr<uint64_t> ReadLastDroppedVersionFromNodes(const ClusterConnection& cluster,
+                                                         const VersionSelector& selector) {
+  if (const auto answer = AskNodes(cluster, selector)) return answer->last_dropped_version();
+  return absl::UnavailableError(absl::StrCat("no node has reported whether index ", selector.index,
+                                             " was dropped; set cluster.controllers"));
 }
 
 }  // namespace flashvec

@@ -15,4 +15,8 @@ namespace flashvec {
 absl::StatusOr<IndexColumns> ReadIndexColumns(const ClusterConnection& cluster,
                                               const VersionSelector& selector);
 
+// Returns IndexInfo.last_dropped_version, from a node that serves the version of `selector`.
+absl::StatusOr<uint64_t> ReadLastDroppedVersionFromNodes(const ClusterConnection& cluster,
+                                                         const VersionSelector& selector);
+
 }  // namespace flashvec

@@ -34,7 +34,8 @@ absl::StatusOr<LiveVersion> OpenVersion(const GlobalOptions& global,
   uint64_t revision = version.manifest.base_revision();
   if (index.has_writes()) {
     ASSIGN_OR_RETURN(const LogRange range, ReadLogRange(*version.store, selector.index));
-    revision = range.head_revision;
+    // The store alone cannot show that it has lost the end of the log.
+    revision = std::max(range.head_revision, index.revision());
   }
   ASSIGN_OR_RETURN(WriteOverlay writes, WriteOverlay::Read(*version.store, version.manifest,
                                                            revision, /*keeps_vectors=*/false));

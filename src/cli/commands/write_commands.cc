@@ -15,6 +15,7 @@
 #include "cli/commands/input_validation.h"
 #include "cli/commands/repeated_write.h"
 #include "cli/commands/write_arguments.h"
+#include "cli/index_columns_reader.h"
 #include "rpc/write_limits.h"
 #include "util/hash.h"
 #include "util/request_id.h"
@@ -112,20 +113,21 @@ std::string FormatSkipOptions(const WriteProgress& progress) {
   return absl::StrCat(options, " --skipped-rows-checksum ", FormatChecksum(progress.checksum));
 }
 
-// Returns IndexInfo.last_dropped_version. A command that skips no row proceeds with 0 after an
-// error, which can only cause the refusal of its continuation.
+// Returns IndexInfo.last_dropped_version.
 absl::StatusOr<uint64_t> ReadLastDroppedVersion(const ClusterConnection& cluster,
                                                 const WriteArguments& arguments) {
-  if (cluster.config().controller_addresses.empty()) return 0;
+  if (cluster.config().controller_addresses.empty()) {
+    return ReadLastDroppedVersionFromNodes(
+        cluster, {.index = arguments.index, .model_tag = arguments.model_tag});
+  }
   v1::GetIndexRequest request;
   request.set_index(arguments.index);
   LeaderCallOptions options;
   options.request_timeout = std::min<Duration>(options.request_timeout, GetCallTimeout(arguments));
   options.retry_timeout = std::min<Duration>(options.retry_timeout, GetCallTimeout(arguments));
-  const auto index = cluster.Call(&v1::AdminService::Stub::GetIndex, request, options);
-  if (index.ok()) return index->last_dropped_version();
-  if (arguments.skipped_row_count == 0) return 0;
-  return index.status();
+  ASSIGN_OR_RETURN(const auto index,
+                   cluster.Call(&v1::AdminService::Stub::GetIndex, request, options));
+  return index.last_dropped_version();
 }
 
 // Returns the checksum of the skipped rows, or an error if an earlier command wrote other ones, or
@@ -135,10 +137,12 @@ absl::StatusOr<uint64_t> SkipRows(const ClusterConnection& cluster, WriteOperati
   uint64_t checksum = HashBytes(absl::StrCat(arguments.index, "/", arguments.model_tag, "/",
                                              absl::StrJoin(source.attribute_names, ",")),
                                 static_cast<uint64_t>(operation));
-  ASSIGN_OR_RETURN(const uint64_t dropped_version, ReadLastDroppedVersion(cluster, arguments));
-  checksum = CombineHashes(checksum, dropped_version);
+  // An error of a command that skips no row can only cause the refusal of its continuation.
+  const absl::StatusOr<uint64_t> dropped_version = ReadLastDroppedVersion(cluster, arguments);
+  checksum = CombineHashes(checksum, dropped_version.value_or(0));
   const uint64_t row_count = arguments.skipped_row_count;
   if (row_count == 0) return checksum;
+  RETURN_IF_ERROR(dropped_version.status());
   if (arguments.skipped_rows_checksum.empty()) {
     return absl::InvalidArgumentError(
         "--skip-rows needs the --skipped-rows-checksum that the interrupted command printed");

@@ -70,6 +70,7 @@ absl::StatusOr<pb::GetPlacementResponse> GetPlacement(const ServingView& view,
   }
   if (request.needs_columns()) {
     const IndexColumns columns = GetIndexColumns(current->data->manifest());
+    response.set_last_dropped_version(index->last_dropped_version);
     pb::GetPlacementResponse::Columns& message = *response.mutable_columns();
     message.set_id_column(columns.id_column);
     message.set_may_have_unused_id_column(columns.may_have_unused_id_column);

@@ -89,6 +89,7 @@ struct IndexView {
   // See pb::IndexRecord.
   bool has_writes = false;
   uint64_t min_revision = 0;
+  uint64_t last_dropped_version = 0;
   // Not null if FindCurrentVersion succeeds.
   std::shared_ptr<const Denylist> denylist;
   // By model tag.

@@ -79,7 +79,8 @@ struct ViewBuilder {
   IndexView BuildIndex(const pb::IndexRecord& index) const {
     IndexView view{.name = index.name(),
                    .has_writes = index.has_writes(),
-                   .min_revision = index.min_revision()};
+                   .min_revision = index.min_revision(),
+                   .last_dropped_version = index.last_dropped_version()};
     SetDenylist(index, state.denylists, view);
     for (const auto& [model_tag, tag] : index.tags()) {
       if (tag.current_version() != 0) view.current_versions[model_tag] = tag.current_version();
