@@ -18,6 +18,7 @@ requests to the store, and writes with the caller's own ids are refused, as are 
 
 A second test repeated a call from a client whose clock was ahead, and one whose segment a build from files had replaced. Each segment now has the
 latest time that any id has stated, which bounds the skipped ids exactly, and a build no longer admits generated ids below that bound.
+A test of that showed that one id from a day ahead then refused all writes for a day, so an id counts with at most the tolerated 5 minutes.
 
 **Limits.** After such a build, an id of the caller's own passes, and applies twice if it is that of the damaged segment. Refusing all such ids would leave
 `repair-log` as the only remedy, although the build has lost no write.

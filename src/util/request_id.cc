@@ -13,9 +13,6 @@ namespace {
 constexpr std::string_view kPrefix = "fv-";
 // A separator and 128 bits in hexadecimal.
 constexpr size_t kSuffixBytes = 33;
-// How far a client's clock may be ahead of the leader's. It may be behind by the rest of
-// kRequestIdRetention.
-constexpr std::chrono::seconds kMaxClockOffset = std::chrono::minutes(5);
 
 }  // namespace
 

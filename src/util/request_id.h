@@ -13,6 +13,9 @@ namespace flashvec {
 
 // An id is remembered at least this long after its commit, at any rate of requests.
 inline constexpr std::chrono::seconds kRequestIdRetention = std::chrono::minutes(15);
+// How far a client's clock may be ahead of the leader's. It may be behind by the rest of
+// kRequestIdRetention.
+inline constexpr std::chrono::seconds kMaxClockOffset = std::chrono::minutes(5);
 
 // Returns a random id that states the current time. python/flashvec/_admin.py has the same format.
 std::string GenerateRequestId();

@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/outcome.h"
+#include "util/request_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -99,7 +100,9 @@ absl::Status LogWriter::CommitCalls(std::span<pb::AppendRequest> calls, const ab
     if (entry == nullptr) {
       const auto [index, is_new] = entry_indices.try_emplace(call.id_hash(), entries.size());
       if (is_new) {
-        history_.AddIdTime(call.id_unix_seconds());
+        // A wrong clock must not make damage refuse all ids for longer than this.
+        history_.AddIdTime(
+            std::min(call.id_unix_seconds(), unix_seconds + kMaxClockOffset.count()));
         entries.push_back({head_.revision + entries.size() + 1, call.id_hash(), call.content_hash(),
                            call.encoding_hash(), unix_seconds});
         call.mutable_record()->set_revision(entries.back().revision);

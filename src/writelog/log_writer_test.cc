@@ -195,6 +195,15 @@ TEST_F(LogWriterTest, RequestOfATemporarilyDamagedSegmentAppliesOnce) {
   EXPECT_EQ(AppendId(next_writer, 6).value(), 6);
 }
 
+TEST_F(LogWriterTest, AnIdFromAWrongClockDoesNotExtendTheRefusalsBesideDamage) {
+  ASSERT_OK(AppendWithGeneratedId(writer_, 7, GetUnixSeconds() + 86'400).status());
+  FlipBit(6, kSegmentHeaderBytes);
+  LogWriter next_writer(log_, 3);
+  EXPECT_THAT(AppendWithGeneratedId(next_writer, 8, GetUnixSeconds() + 60),
+              IsError(StatusCode::kFailedPrecondition, "repair-log"));
+  EXPECT_EQ(AppendWithGeneratedId(next_writer, 8, GetUnixSeconds() + 301).value(), 8);
+}
+
 TEST_F(LogWriterTest, DiscardingRestartsADamagedLog) {
   FlipBit(6, 0);
   ASSERT_OK(writer_.DiscardRecords(1000));
