@@ -29,7 +29,12 @@ version would need one more upload, and has to expire.
 The leader's own three records may list versions that await the collection, so [the others are tried first](bugs/restore-revives-dropped-successor.md).
 
 Nothing shows a copy in progress. Until its catalog objects arrive, its objects look like the late output of a worker, and a copy can pause for
-longer than any delay of the collection. `test_backup_that_is_being_copied_under_a_running_leader_is_kept` is expected to fail.
+longer than any delay of the collection. A leader therefore deletes each thing only once: a build whose version is gone, the segments below one start
+marker, and the denylists before one revision. What reappears stays until the next deletion there. The cost is that a worker which outlives its build's version
+leaves its output until the record expires or the leader changes.
+
+No rule protects a copy completely. A new leader, an expiring version or a trimming that overlaps the copy deletes objects that are garbage by every
+record in the store at that moment. The backup itself is intact, and `adopt-store` names what is missing.
 
 ## Resolution
 

@@ -1,10 +1,12 @@
 """The runbooks for etcd and the object store, on an index with writes and denials."""
 
 import contextlib
+import itertools
 import re
 import shutil
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -13,6 +15,7 @@ import flashvec
 from harness import wait_until
 from harness.denylist import pad_denial
 from harness.etcd_data import restart_etcd_empty
+from harness.exports import build_export
 from harness.runbook import (
     SETTINGS,
     SmallIndex,
@@ -20,6 +23,7 @@ from harness.runbook import (
     restart_processes,
     run_runbook_commands,
 )
+from test_model_changes import IDS, embed
 
 COPY_COMMANDS, ADOPTION_COMMANDS = list_runbook_commands("Restoring a backup")
 CLAIM_COMMANDS, BUILD_COMMANDS = list_runbook_commands("Replacing the store")
@@ -161,6 +165,88 @@ def test_backup_from_before_the_trimming_of_its_log_is_served(start_cluster):
     run_runbook_commands(cluster, ADOPTION_COMMANDS)
     assert index.get_served_version() == 1
     index.live_ids = backed_up_ids
+    index.check_rows(index.delete_row(2))
+
+
+def restore_and_adopt_backup(cluster):
+    """Returns the output of `adopt-store`."""
+    processes = ["controller0", "worker0"]
+    restart_processes(cluster, processes, lambda: run_runbook_commands(cluster, COPY_COMMANDS))
+    return run_runbook_commands(cluster, ADOPTION_COMMANDS)
+
+
+def test_adoption_does_not_publish_a_version_of_another_space(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, settings=SETTINGS)
+    build_export(cluster, "items", IDS, embed(1, IDS))
+    back_up_store(cluster)
+    build_export(cluster, "items", IDS, embed(2, IDS), allow_space_change=True)
+    assert "only running nodes can serve" in restore_and_adopt_backup(cluster)
+    assert cluster.get_versions_by_state("items")["serving"]["version"] == 2
+
+
+@pytest.mark.parametrize("later_command", ["rebuild", "build"])
+def test_adoption_does_not_undo_a_rollback(start_cluster, later_command):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    index.live_ids.remove(7)
+    index.build_export(k_range="100:1000")
+    index.live_ids.add(7)
+    back_up_store(cluster)
+    cluster.run("rollback", "items")
+    cluster.run("release", "items")
+    if later_command == "rebuild":
+        cluster.run("rebuild", "items")
+    else:
+        index.build_export()
+    assert "version 3 of index items, which version 1 replaces" in restore_and_adopt_backup(cluster)
+    index.check_rows(index.delete_row(2))
+
+
+def test_restore_without_etcd_after_an_earlier_adoption_serves_the_backup(start_cluster):
+    index = start_index(start_cluster, {"controller.stored_versions": 1})
+    cluster = index.cluster
+    back_up_store(cluster)
+    # The term must have begun in an earlier second.
+    time.sleep(1)
+    cluster.run("adopt-store")
+    for _ in range(3):
+        index.build_export()
+    admin = cluster.connect_admin()
+    wait_until(lambda: all(each.version != 1 for each in admin.get_index("items").versions))
+
+    def restore_store():
+        run_runbook_commands(cluster, COPY_COMMANDS)
+        restart_etcd_empty(cluster)
+
+    restart_processes(cluster, ["controller0", "worker0"], restore_store)
+    assert "which version 1 replaces" in run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    index.check_rows(index.delete_row(2))
+
+
+def test_backup_that_is_being_copied_under_a_running_leader_is_kept(start_cluster):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    back_up_store(cluster)
+    cluster.run("drop", "items")
+    wait_until_collected(cluster, "items")
+    numbers = itertools.count()
+
+    def wait_for_collections():
+        """Each drop takes a collection and a trimming, which pass over all indexes."""
+        name = f"ads{next(numbers)}"
+        SmallIndex(cluster, name).delete_row(8)
+        cluster.run("drop", name)
+        wait_until_collected(cluster, name)
+
+    wait_for_collections()
+    paths = [cluster.directory / name for name in ("backup", "store")]
+    shutil.copytree(*paths, dirs_exist_ok=True, ignore=shutil.ignore_patterns("indexes", "cluster"))
+    for _ in range(2):
+        wait_for_collections()
+    copy_backup_catalog = shutil.ignore_patterns("builds", "log", "denylists")
+    shutil.copytree(*paths, dirs_exist_ok=True, ignore=copy_backup_catalog)
+    run_runbook_commands(cluster, ADOPTION_COMMANDS)
+    cluster.run("publish", "items", 1)
     index.check_rows(index.delete_row(2))
 
 

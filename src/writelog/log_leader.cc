@@ -376,7 +376,8 @@ absl::Status LogLeader::OpenLog(Log& log, bool accepts_loss) {
 
 absl::Status LogLeader::RefreshLog(Log& log, bool accepts_loss) {
   absl::Status status = OpenLog(log, accepts_loss);
-  log.may_be_outdated = !status.ok();
+  // The next write must still find a store that has not been adopted yet.
+  log.may_be_outdated = !status.ok() || accepts_loss;
   PublishHead(log);
   const std::lock_guard lock(mutex_);
   if (std::exchange(log.refresh_status, status).code() != status.code() && !status.ok()) {

@@ -103,6 +103,21 @@ def back_up_store(scenario):
     scenario.backup = scenario.model.copy_state()
 
 
+def find_replacement(scenario, lost_version, backed_up_version):
+    """Returns the version that replaces `lost_version`, which may need a publication, or None."""
+    for info in scenario.get_index_info().versions:
+        version = scenario.model.versions.get(info.version)
+        if version and version.tag == lost_version.tag and get_state_name(info) == "serving":
+            assert version.space == lost_version.space, "the adoption has changed the space"
+            assert version.export_number <= lost_version.export_number, "it has undone a rollback"
+            return version
+    if backed_up_version:
+        names = ("shrink", "schema_change", "space_change", "missing_upserts", "stale_export")
+        flags = {f"allow_{name}": True for name in names}
+        scenario.cluster.run("publish", INDEX, backed_up_version.number, **flags)
+    return backed_up_version
+
+
 def restore_backup(scenario):
     """Follows "Restoring a backup", and then serves the model tags of the backup."""
     if scenario.backup is None:
@@ -123,7 +138,9 @@ def restore_backup(scenario):
     model.roles = {}
     for tag in previous_model.list_tags():
         origin = previous_model.roles[tag, "serving"]
-        version = model.find_newest_version(origin) or backed_up_versions.get(tag)
+        version = model.find_newest_version(origin) or find_replacement(
+            scenario, previous_model.get_version(tag), backed_up_versions.get(tag)
+        )
         model.replace_roles(tag, serving=version)
     if previous_model.roles:
         model.denied_ids = previous_model.denied_ids

@@ -169,7 +169,9 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
     const bool has_expired =
         HasRecordExpired(info, later_build_counts[{info.index(), info.compacted_version() != 0}]++);
     if (info.state() != v1::BUILD_STATE_RUNNING) {
-      status.Update(ScanBuild(record.object_prefix(), has_expired, stop_token));
+      const bool had_version =
+          info.state() == v1::BUILD_STATE_STORED || info.state() == v1::BUILD_STATE_PUBLISHED;
+      status.Update(ScanBuild(record.object_prefix(), had_version, has_expired, stop_token));
     }
   }
   status.Update(ScanLostBuilds(builds, stop_token));
@@ -185,7 +187,8 @@ absl::Status GarbageCollector::ScanLostBuilds(const std::vector<StoredBuild>& bu
   for (const StoredBuild& build : builds) lost_prefixes.erase(build.record.object_prefix());
   for (const std::string& object_prefix : lost_prefixes) {
     if (stop_token.stop_requested()) break;
-    RETURN_IF_ERROR(ScanBuild(object_prefix, /*has_record_expired=*/false, stop_token));
+    RETURN_IF_ERROR(
+        ScanBuild(object_prefix, /*had_version=*/false, /*has_record_expired=*/false, stop_token));
   }
   return absl::OkStatus();
 }
@@ -252,7 +255,8 @@ absl::Status GarbageCollector::AdoptUnrecordedPrefixes(const std::vector<StoredB
   return absl::OkStatus();
 }
 
-absl::Status GarbageCollector::ScanBuild(const std::string& object_prefix, bool has_record_expired,
+absl::Status GarbageCollector::ScanBuild(const std::string& object_prefix, bool had_version,
+                                         bool has_record_expired,
                                          const std::stop_token& stop_token) {
   for (const std::string& key : unreadable_manifest_keys_) {
     if (MayReferToPrefix(key, object_prefix)) return absl::OkStatus();
@@ -274,7 +278,11 @@ absl::Status GarbageCollector::ScanBuild(const std::string& object_prefix, bool 
     std::ranges::move(ListVersionKeys(manifest), std::inserter(live_keys, live_keys.end()));
   }
   RETURN_IF_ERROR(DeleteUnusedObjects(store_, fleet_, object_prefix, live_keys, stop_token));
-  scan.next_time = now + std::min(std::max(now - scan.first_time, interval_), kMaxScanInterval);
+  const bool is_version_deleted =
+      had_version && std::ranges::count(manifest_keys, object_prefix, GetObjectPrefix) == 0;
+  scan.next_time = is_version_deleted ? TimePoint::max()
+                                      : now + std::min(std::max(now - scan.first_time, interval_),
+                                                       kMaxScanInterval);
 
   if (!is_last_scan) return absl::OkStatus();
   scans_.erase(position);

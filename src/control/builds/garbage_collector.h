@@ -50,8 +50,8 @@ class GarbageCollector {
   absl::Status AdoptUnrecordedPrefixes(const std::vector<StoredBuild>& builds);
   absl::Status ScanLostBuilds(const std::vector<StoredBuild>& builds,
                               const std::stop_token& stop_token);
-  absl::Status ScanBuild(const std::string& object_prefix, bool has_record_expired,
-                         const std::stop_token& stop_token);
+  absl::Status ScanBuild(const std::string& object_prefix, bool had_version,
+                         bool has_record_expired, const std::stop_token& stop_token);
 
   const Duration interval_;
   const BuildCatalog& catalog_;
@@ -64,7 +64,9 @@ class GarbageCollector {
   std::set<std::string> unreadable_manifest_keys_;
 
   // While the same manifests use a prefix, only an attempt that has lost its lease can add garbage
-  // to it, so the prefix is listed again at doubling intervals.
+  // to it, so the prefix is listed again at doubling intervals. Once the build's own version has
+  // been deleted, new objects are more likely a backup that is being copied, and stay until the
+  // manifests change or the record expires.
   struct Scan {
     std::vector<std::string> manifest_keys;
     TimePoint first_time;

@@ -72,8 +72,10 @@ bool IsLostInRestore(const pb::IndexRecord& index, const pb::ClusterRecord& clus
   const auto is_missing = [&](const auto& version) {
     return absl::IsNotFound(store.Read(GetManifestRef(version.second).key()).status());
   };
-  // The upper half of a term is at least the Unix time of its start; see StartTerm.
-  return index.term() >> 32 < cluster.restore_unix_ms() / 1000 && !index.versions().empty() &&
+  // The upper half of a term is at least the Unix time of its start; see StartTerm. Within the
+  // term of an adoption, only the epoch shows that; see AdvanceCountersPastBackup.
+  return index.term() >> 32 < cluster.restore_unix_ms() / 1000 &&
+         index.epoch() < cluster.restore_unix_ms() && !index.versions().empty() &&
          std::all_of(index.versions().begin(), index.versions().end(), is_missing) &&
          store.ReadClusterId().value_or(0) != 0;
 }

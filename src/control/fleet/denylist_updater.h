@@ -39,7 +39,7 @@ class DenylistUpdater {
   absl::Status RepairRevision(const pb::ObjectRef& ref);
 
   // Deletes the objects that `index`, which must be acknowledged, has replaced. Failures are
-  // logged.
+  // logged. After a deletion, objects that reappear may be those of a backup, and stay.
   void DeleteOldRevisions(const pb::IndexRecord& index);
 
  private:
@@ -83,9 +83,11 @@ class DenylistUpdater {
   std::mutex mutex_;
   // By node id: when a wait for the node last timed out.
   std::map<std::string, TimePoint> straggler_times_;
-  // These two are by index.
+  // These are by index.
   std::map<std::string, IndexState> index_states_;
   std::map<std::string, DenylistHistory> histories_;
+  // Of the last DeleteOldRevisions that deleted an object.
+  std::map<std::string, std::string> first_used_keys_;
   // When the records written so far would have been written at the sustained rate.
   TimePoint budget_time_;
   // Index names.

@@ -15,6 +15,7 @@
 #include "catalog/records.h"
 #include "catalog/replication/catalog_store.h"
 #include "catalog/version_lineage.h"
+#include "control/fleet/missing_upserts.h"
 #include "control/fleet/publication.h"
 #include "storage/objects/version_files.h"
 #include "util/status.h"
@@ -113,6 +114,36 @@ void UnloadLostVersions(const std::string& model_tag, const std::set<uint64_t>& 
   }
 }
 
+// Returns the intact version that is closest to the lost served version of `model_tag`, or 0: one
+// with its export, with that of the standby, or the one that `stored` serves.
+uint64_t FindReplacement(const pb::IndexRecord& stored, const std::string& model_tag,
+                         std::set<uint64_t> candidates, const pb::IndexRecord& index) {
+  const pb::TagRecord& tag = index.tags().at(model_tag);
+  const pb::VersionRecord& lost = index.versions().at(tag.current_version());
+  std::erase_if(candidates, [&](uint64_t version) {
+    if (!index.versions().contains(version)) return true;
+    const pb::VersionRecord& record = index.versions().at(version);
+    // The operator has returned from a later export to that of the lost version.
+    return record.summary().base_revision() < index.trimmed_revision() ||
+           GetInputVersion(record) > GetInputVersion(lost) || !SharesUpserts(record, lost) ||
+           record.summary().metric() != lost.summary().metric();
+  });
+  if (const uint64_t version = FindEquivalentVersion(index, model_tag, candidates)) return version;
+  const uint64_t stored_version = FindEquivalentVersion(stored, model_tag, candidates);
+  for (const uint64_t loaded_version : {tag.current_version(), tag.previous_version()}) {
+    if (loaded_version == 0) continue;
+    const auto has_same_export = [&](uint64_t version) {
+      const pb::VersionRecord& record = index.versions().at(version);
+      return !IsUnfinishedCompaction(record) &&
+             GetInputVersion(record) == GetInputVersion(index.versions().at(loaded_version));
+    };
+    if (stored_version != 0 && has_same_export(stored_version)) return stored_version;
+    const auto newest = std::find_if(candidates.rbegin(), candidates.rend(), has_same_export);
+    if (newest != candidates.rend()) return *newest;
+  }
+  return stored_version;
+}
+
 // Returns the sentence that describes the change.
 absl::StatusOr<std::string> ReplaceLostVersion(const pb::IndexRecord& stored,
                                                const std::string& model_tag,
@@ -121,13 +152,7 @@ absl::StatusOr<std::string> ReplaceLostVersion(const pb::IndexRecord& stored,
   const uint64_t lost_version = FindCurrentVersion(index, model_tag);
   const std::string loss =
       absl::StrFormat("The store lacks version %d of index %s", lost_version, index.name());
-  std::set<uint64_t> candidates = intact_versions;
-  std::erase_if(candidates, [&](uint64_t version) {
-    return !index.versions().contains(version) ||
-           index.versions().at(version).summary().base_revision() < index.trimmed_revision();
-  });
-  uint64_t version = FindEquivalentVersion(index, model_tag, candidates);
-  if (version == 0) version = FindEquivalentVersion(stored, model_tag, candidates);
+  const uint64_t version = FindReplacement(stored, model_tag, intact_versions, index);
   MarkVersionAsDamaged(index, lost_version, version);
   if (version != 0) {
     v1::PublishRequest request;
@@ -138,7 +163,8 @@ absl::StatusOr<std::string> ReplaceLostVersion(const pb::IndexRecord& stored,
     return absl::StrFormat("%s, which version %d replaces.", loss, version);
   }
   if (IsLoadedOnAnyNode(index.versions().at(lost_version), catalog)) {
-    return loss + ", which only running nodes can serve; build it again.";
+    return loss +
+           ", which only running nodes can serve; build it again, or publish another version.";
   }
   RETURN_IF_ERROR(UnpublishTag(index, model_tag));
   // The next build cannot be compared with a missing version.

@@ -137,14 +137,24 @@ absl::Status FleetWriteLogs::TrimLog(std::string_view index, uint64_t revision) 
   ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
   if (!record->has_writes()) return absl::OkStatus();
   RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(record->name()));
-  return flashvec::TrimLog(StoredLog(store_, index), revision);
+  const StoredLog log(store_, index);
+  std::unique_lock lock(mutex_);
+  const std::optional<Trim> last_trim = last_trims_[record->name()];
+  lock.unlock();
+  ASSIGN_OR_RETURN(const uint64_t start_revision, log.FindStartRevision());
+  if (last_trim == Trim{revision, start_revision}) return absl::OkStatus();
+  RETURN_IF_ERROR(flashvec::TrimLog(log, revision));
+  lock.lock();
+  // If the start has moved, the next call repeats the deletion once.
+  last_trims_[record->name()] = Trim{revision, start_revision};
+  return absl::OkStatus();
 }
 
 absl::Status FleetWriteLogs::DiscardWritesIfDropped(std::string_view index) {
   ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
   if (!record->has_writes() || !IsDropped(*record)) return absl::OkStatus();
   RETURN_IF_ERROR(leader_->DiscardRecordsIfDropped(record->name()));
-  return StoredLog(store_, index).DeleteTrimmedObjects();
+  return TrimLog(index, /*revision=*/0);
 }
 
 }  // namespace flashvec
