@@ -380,6 +380,57 @@ def test_build_of_the_stored_model_has_the_upserts_from_before_and_during_it(clu
     assert_vectors(client, "joined", ids, vectors, model_tag="v2")
 
 
+def test_versions_with_the_same_lists_each_get_their_own_upserts(cluster, stop_worker):
+    build_export(cluster, "same", IDS, embed(1, IDS), model_tag="v1")
+    options = {"model_tag": "v2", "no_publish": True}
+    build_export(cluster, "same", IDS, embed(2, IDS), **options)
+    stop_worker()
+    build_export(cluster, "same", IDS, embed(2, IDS), detach=True, **options)
+    client, new_ids = cluster.connect(), [ROW_COUNT + 100]
+    client.upsert("same", new_ids, embed(2, new_ids), model_tag="v2")
+    cluster.start()
+    cluster.run("attach", "same", 3)
+    cluster.run("load", "same", 2)
+    cluster.run("publish", "same", 3)
+    assert_vectors(client, "same", new_ids, embed(2, new_ids), model_tag="v2")
+
+
+def test_unpublish_returns_the_upserts_from_a_cancelled_build_to_the_stored_version(
+    cluster, stop_worker
+):
+    build_export(cluster, "returned", IDS, embed(1, IDS), model_tag="v1")
+    build_export(cluster, "returned", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+    stop_worker()
+    build_export(cluster, "returned", IDS, embed(2, IDS), model_tag="v2", detach=True)
+    cluster.run("cancel", "returned", 3)
+    cluster.start()
+    cluster.run("unpublish", "returned", model_tag="v2")
+    client, new_ids = cluster.connect(), [ROW_COUNT + 100]
+    for model in (1, 2):
+        client.upsert("returned", new_ids, embed(model, new_ids), model_tag=f"v{model}")
+    build_export(cluster, "returned", IDS, embed(2, IDS), model_tag="v2", as_of_revision=0)
+    assert_vectors(client, "returned", new_ids, embed(2, new_ids), model_tag="v2")
+
+
+def test_overlapping_builds_of_a_new_tag_do_not_share_later_upserts(cluster, stop_worker):
+    build_export(cluster, "overlap", IDS, embed(1, IDS), model_tag="v1")
+    stop_worker()
+    for model in (2, 3):
+        path = cluster.directory / f"overlap-{model}.parquet"
+        pq.write_table(pa.table({"id": IDS, "embedding": list(embed(model, IDS))}), path)
+        options = {"metric": "l2", "k_range": "10:100", "encoding": "raw", "detach": True}
+        cluster.run("build", "overlap", input=path, model_tag="v2", no_publish=True, **options)
+    cluster.start()
+    for version in (2, 3):
+        cluster.run("attach", "overlap", version)
+    cluster.run("publish", "overlap", 2)
+    client = cluster.connect()
+    client.upsert("overlap", [7], embed(2, [7]), model_tag="v2")
+    assert "lacks 1 rows" in cluster.run_failing("publish", "overlap", 3, allow_space_change=True)
+    cluster.run("publish", "overlap", 3, allow_space_change=True, allow_missing_upserts=True)
+    assert_vectors(client, "overlap", [7], embed(3, [7]), model_tag="v2")
+
+
 def test_build_does_not_serve_the_inserts_of_another_model_beside_matching_upserts(
     cluster, stop_worker
 ):

@@ -36,6 +36,12 @@ uint64_t FindLatestVersion(const pb::IndexRecord& index, const std::string& mode
 
 }  // namespace
 
+bool HasUnregisteredBuild(const pb::IndexRecord& index, std::string_view model_tag) {
+  return std::ranges::any_of(index.build_log(), [&](const pb::BuildLogEntry& build) {
+    return IsUnregisteredFileBuild(index, build) && build.model_tag() == model_tag;
+  });
+}
+
 WriteSchema GetWriteSchema(const pb::VersionRecord& record) {
   const v1::VersionSummary& summary = record.summary();
   WriteSchema schema = {summary.model_tag(), summary.metric(), summary.dimension()};
@@ -112,6 +118,22 @@ AssumedSpace ChooseAssumedSpace(const pb::IndexRecord& index, const std::string&
     space.space_id = kNewSpaceId;
   }
   return space;
+}
+
+void EraseOpenSpaces(const pb::IndexRecord& index, const std::string& model_tag,
+                     const std::set<uint64_t>& running_builds, pb::JoinableSpaces& spaces) {
+  std::set<uint64_t> open_ids;
+  for (const pb::BuildLogEntry& build : index.build_log()) {
+    if (build.model_tag() == model_tag && running_builds.contains(build.version())) {
+      open_ids.insert(build.space_id());
+    }
+  }
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().model_tag() == model_tag) open_ids.insert(record.space_id());
+  }
+  auto& ids = *spaces.mutable_unverified_ids();
+  const auto is_open = [&](uint64_t id) { return open_ids.contains(id); };
+  ids.erase(std::remove_if(ids.begin(), ids.end(), is_open), ids.end());
 }
 
 }  // namespace flashvec

@@ -4,7 +4,9 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
+#include <string_view>
 
 #include "flashvec/internal/catalog.pb.h"
 #include "writelog/write_record.h"
@@ -17,6 +19,10 @@ namespace flashvec {
 using PendingSchemas = std::map<std::string, WriteSchema, std::less<>>;
 
 PendingSchemas ListPendingSchemas(const pb::IndexRecord& index);
+
+// Whether `model_tag` has a running, failed or cancelled build from files since it was last
+// unpublished.
+bool HasUnregisteredBuild(const pb::IndexRecord& index, std::string_view model_tag);
 
 // Lacks WriteSchema::has_wide_ids.
 WriteSchema GetWriteSchema(const pb::VersionRecord& record);
@@ -37,6 +43,11 @@ struct AssumedSpace {
 // deleted tag with its name.
 AssumedSpace ChooseAssumedSpace(const pb::IndexRecord& index, const std::string& model_tag,
                                 uint64_t replaced_version);
+
+// Keeps a build from joining a space that can still receive upserts, which nothing would verify:
+// that of one of `running_builds`, or of a version. `index` was read after that list.
+void EraseOpenSpaces(const pb::IndexRecord& index, const std::string& model_tag,
+                     const std::set<uint64_t>& running_builds, pb::JoinableSpaces& spaces);
 
 // How one of them extends the version against which a call is validated.
 struct PendingTarget {

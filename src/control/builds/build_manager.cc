@@ -394,6 +394,14 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
     space = ChooseAssumedSpace(index, request.model_tag(), replaced_version);
     log_entry.set_space_id(space.joinable_spaces.has_provisional_id() ? kNewSpaceId
                                                                       : space.space_id);
+    if (!space.joinable_spaces.unverified_ids().empty()) {
+      std::set<uint64_t> running_builds;
+      for (const pb::BuildRecord& build : ListUnfinishedBuilds(request.index())) {
+        running_builds.insert(build.info().version());
+      }
+      ASSIGN_OR_RETURN(const pb::IndexRecord latest, fleet_->ReadIndexRecord(request.index()));
+      EraseOpenSpaces(latest, request.model_tag(), running_builds, space.joinable_spaces);
+    }
     *record.mutable_joinable_spaces() = space.joinable_spaces;
     if (space.version != 0) {
       *record.mutable_space_manifest() = GetManifestRef(index.versions().at(space.version));

@@ -362,8 +362,9 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
       served == nullptr && pending != pending_schemas.end() &&
       !scope.schema.ContainsSpace(pending->second.space_id)) {
     return rows +
-           ", and the upserts of its tag go to a later build, which may have another model; build "
-           "a newer export with its --as-of-revision";
+           ", and the upserts of its tag go to a later build, which may have another model; "
+           "end that with `flashvec unpublish --model-tag` if it has failed or was cancelled, "
+           "build a newer export with its --as-of-revision";
   }
   return rows +
          ": only for another model, as a zero vector under cosine, or without a valid value for an "

@@ -18,6 +18,7 @@
 #include "control/fleet/write_retention.h"
 #include "util/status.h"
 #include "util/status_macros.h"
+#include "writelog/pending_schemas.h"
 
 namespace flashvec {
 namespace {
@@ -294,6 +295,19 @@ const pb::VersionRecord* FindCorrectedVersion(const pb::IndexRecord& index,
   return base_version != 0 ? &index.versions().at(base_version) : nullptr;
 }
 
+// Returns VersionRecord.sharding_version for the new `record`, which corrects or compacts `base`.
+uint64_t FindShardingVersion(const pb::IndexRecord& index, const pb::VersionRecord& record,
+                             const pb::VersionRecord& base) {
+  if (record.compacted_version() != 0) return base.sharding_version();
+  const auto recalibrated = index.versions().find(record.recalibrated_version());
+  if (recalibrated == index.versions().end() ||
+      !std::ranges::equal(record.shards(), recalibrated->second.shards(), {}, &pb::ShardRecord::id,
+                          &pb::ShardRecord::id)) {
+    return 0;
+  }
+  return base.sharding_version() != 0 ? base.sharding_version() : record.original_version();
+}
+
 bool UndoesUnpublish(const pb::IndexRecord& index, uint64_t version) {
   const auto tag = index.unpublished_tags().find(GetSummary(index, version).model_tag());
   return tag != index.unpublished_tags().end() && tag->second.last_served_version() == version;
@@ -337,6 +351,10 @@ bool ServesRebuiltShards(const pb::IndexRecord& index, uint64_t version) {
   // A recalibration has come between the two.
   const pb::VersionRecord& rebuild = index.versions().at(version);
   const pb::VersionRecord& served = index.versions().at(served_version);
+  if (served.sharding_version() != 0 && served.sharding_version() <= rebuild.original_version() &&
+      GetInputVersion(served) == GetInputVersion(rebuild)) {
+    return true;
+  }
   if (served.summary().build_version() != rebuild.rebuilt_version()) {
     return served.compacted_version() != 0 &&
            served.rebuilt_version() == rebuild.rebuilt_version() &&
@@ -551,6 +569,7 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   record.set_registration_change_count(index.change_count());
   if (base != nullptr) {
     record.set_registration_change_count(base->registration_change_count());
+    record.set_sharding_version(FindShardingVersion(index, record, *base));
     record.set_same_space_build_version(base->same_space_build_version());
     // The alert on stale versions needs the age of the vectors.
     record.mutable_summary()->set_creation_unix_seconds(base->summary().creation_unix_seconds());
@@ -856,10 +875,14 @@ absl::Status ChangeDefaultTag(pb::IndexRecord& index, std::string_view model_tag
 
 absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
   const auto entry = index.mutable_tags()->find(model_tag);
-  if (entry == index.mutable_tags()->end()) return CreateUnknownTagError(index, model_tag);
-  CancelPendingVersion(index, entry->second, "its model tag was unpublished");
+  const bool is_loaded = entry != index.mutable_tags()->end();
+  if (!is_loaded && !HasUnregisteredBuild(index, model_tag)) {
+    return CreateUnknownTagError(index, model_tag);
+  }
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.set_last_reserved_version(index.last_reserved_version());
+  if (!is_loaded) return absl::OkStatus();
+  CancelPendingVersion(index, entry->second, "its model tag was unpublished");
   if (const uint64_t version = entry->second.current_version(); version != 0) {
     unpublished.set_last_served_version(version);
   }

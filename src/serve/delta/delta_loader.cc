@@ -66,7 +66,8 @@ std::vector<DeltaStatus> DeltaLoader::AssignDeltas(std::span<const DeltaAssignme
   for (const DeltaAssignment& assignment : assignments) {
     const pb::VersionManifest& manifest = *assignment.manifest;
     const DeltaKey key(manifest.index(), manifest.model_tag(), assignment.first_shard_id,
-                       manifest.base_revision());
+                       manifest.base_revision(), manifest.space_id(),
+                       GetWriteSchema(manifest).joined_space_ids);
     entries_.insert(previous_entries.extract(key));
     Entry& entry = entries_[key];
     UpdateEntry(assignment, entry);
@@ -181,7 +182,7 @@ const DeltaFollower* DeltaLoader::FindLargestDelta(const std::string& index,
                                                    const std::string& model_tag,
                                                    uint64_t base_revision) const {
   std::pair<uint64_t, const DeltaFollower*> largest;
-  for (auto entry = entries_.lower_bound({index, model_tag, 0, 0});
+  for (auto entry = entries_.lower_bound({index, model_tag, 0, 0, 0, {}});
        entry != entries_.end() && std::get<0>(entry->first) == index &&
        std::get<1>(entry->first) == model_tag;
        ++entry) {
@@ -197,7 +198,7 @@ const DeltaFollower* DeltaLoader::FindLargestDelta(const std::string& index,
 uint64_t DeltaLoader::EstimatePendingBytes(const DeltaKey& key, const Entry& entry) const {
   const bool is_complete = entry.pending == nullptr && entry.stopped_bytes == 0;
   if (entry.has_failed || (is_complete && entry.pending_row_share == 0)) return 0;
-  const auto& [index, model_tag, first_shard_id, base_revision] = key;
+  const auto& [index, model_tag, first_shard_id, base_revision, space_id, joined_ids] = key;
   const bool is_new_version = entry.active == nullptr;
   const DeltaFollower* source =
       is_new_version ? FindLargestDelta(index, model_tag, base_revision) : entry.active.get();

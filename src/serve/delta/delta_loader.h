@@ -52,9 +52,10 @@ class DeltaLoader final : public WriteMemoryBudget {
   void ReserveMemory(const pb::RunningCompactions& compactions) override;
 
  private:
-  // The index, the model tag, the first shard id and the base revision. Versions that
-  // differ only in their calibration share a delta.
-  using DeltaKey = std::tuple<std::string, std::string, uint64_t, uint64_t>;
+  // The index, the model tag, the first shard id, the base revision, the space id and the joined
+  // ones. Versions that differ only in their calibration share a delta.
+  using DeltaKey =
+      std::tuple<std::string, std::string, uint64_t, uint64_t, uint64_t, std::vector<uint64_t>>;
 
   struct Entry {
     std::shared_ptr<DeltaFollower> active;
