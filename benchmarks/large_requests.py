@@ -130,7 +130,7 @@ def create_cases(client: flashvec.Client, address: str) -> dict[str, Callable[[]
         "candidates": prepare_search("tagged", vectors, 1000, k_per_vector=1000, **tags),
         "get": prepare_get("items"),
         "get-attributes": prepare_get("tagged"),
-        "get-store": prepare_get(f"wide{JSON_DIMENSION}"),
+        "get-wide": prepare_get(f"wide{JSON_DIMENSION}"),
         "get-written": prepare_get("written"),
         "http-answer": lambda: prepare_http_request(
             "tagged/search", query=vectors[0], k=1400, timeout_us=60_000_000, **tags

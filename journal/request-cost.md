@@ -37,27 +37,49 @@ An answer is limited to 16 MiB on every interface, since any query may be forwar
 
 ## Result
 
-`benchmarks.large_requests` before the change, on one node with one thread:
+`benchmarks.large_requests`: one node with one thread, and 1,800 plain queries with a timeout of 20 ms in 6 s, so one miss is 0.06%. The
+cluster and both clients shared four cores of a machine with a load average of up to 200. Each figure is one run. The kernel counts the slice in
+ticks of 4 ms. The indexes were built before the change, which left the id indexes of the widest rows in the store.
 
-| Case | Missed | Median ms | p99 ms | Longest slice, ms | Large requests | Their ms |
+| Large request | Missed before | After | Longest slice before, ms | After | Its own ms before | After |
 | --- | --- | --- | --- | --- | --- | --- |
-| alone | 0.00% | 0.9 | 3.0 | 1 | 60 OK | 100 |
-| k | 5.11% | 8.8 | inf | 23 | 378 OK | 15 |
-| exclusions | 0.00% | 0.9 | 8.9 | 8 | 96 OK | 62 |
-| filter | 45.50% | 18.3 | inf | 42 | 157 OK | 38 |
-| cap | 7.28% | 0.6 | inf | 186 | 4 OK | 1621 |
-| vectors | 2.61% | 10.4 | inf | 19 | 312 OK | 19 |
-| vectors-k | 36.78% | 0.9 | inf | 182 | 8 OK | 785 |
-| union | 99.39% | inf | inf | 917 | 4 OK | 1879 |
-| union-timeout | 97.28% | inf | inf | 302 | 18 DEADLINE_EXCEEDED, 13 RESOURCE_EXHAUSTED | 246 |
-| written | 76.28% | inf | inf | 570 | 3 OK | 2569 |
-| answer | 17.00% | 0.7 | inf | 89 | 21 OK | 290 |
-| oversized-answer | 96.94% | inf | inf | 797 | 10 RESOURCE_EXHAUSTED | 584 |
-| candidates | 85.56% | inf | inf | 1482 | 5 OK | 1423 |
-| get | 0.00% | 0.9 | 2.8 | 7 | 180 OK | 31 |
-| get-attributes | 3.89% | 1.3 | inf | 17 | 1 OK | 6121 |
-| get-store | 0.00% | 1.2 | 5.3 | 7 | 97 OK | 61 |
-| get-written | 0.00% | 0.9 | 4.1 | 8 | 548 OK | 11 |
-| http-answer | 14.89% | 1.1 | inf | 88 | 18 OK | 343 |
-| http-upsert | 1.50% | 1.2 | inf | 51 | 2 OK | 783 |
-| upsert | 2.67% | 1.2 | inf | 55 | 3 OK | 861 |
+| None | 0.00% | 0.83% | 1 | 1 |  |  |
+| k = 100,000 | 5.11% | 0.00% | 23 | 4 | 15 | 18 |
+| The same with 100,000 exclusions | 0.00% | 0.00% | 8 | 5 | 62 | 68 |
+| The same with a filter | 45.50% | 0.00% | 42 | 8 | 38 | 44 |
+| The same with a cap of 1 | 7.28% | 0.00% | 186 | 3 | 1621 | 1520 |
+| 32 vectors, k = 3,000, `k_per_vector` 1,000 | 2.61% | 0.00% | 19 | 7 | 19 | 22 |
+| The same with a timeout of 20 ms | 57.17% | 0.44% | 23 | 8 | 20 | 20 |
+| 32 vectors, k = 100,000 | 36.78% | 0.00% | 182 | 6 | 785 | 855 |
+| 32 similar vectors, both at 100,000 | 99.39% | 0.00% | 917 | 8 | 1879 | 1901 |
+| 32 vectors, both at 100,000, in 250 ms | 97.28% | 0.28% | 302 | 8 | Timeout | Timeout or refusal |
+| 32 vectors, both at 50,000 written rows | 76.28% | 0.06% | 570 | 6 | 2569 | 2819 |
+| An answer of 15 MiB | 17.00% | 0.00% | 89 | 9 | 290 | 298 |
+| An answer of 107 MiB, refused | 96.94% | 0.00% | 797 | 15 | 584 | 550 |
+| 32,000 candidates of 11 KB | 85.56% | 0.00% | 1482 | 9 | 1423 | 1685 |
+| An answer of 15 MiB over HTTP | 14.89% | 0.00% | 88 | 9 | 343 | 287 |
+| `get` of 10,000 rows | 0.00% | 0.11% | 7 | 5 | 31 | 34 |
+| The same with 11 KB each, from the store | 3.89% | 0.06% | 17 | 8 | 6121 | 6526 |
+| The same with 300 dimensions, from the store | 0.00% | 0.00% | 7 | 5 | 61 | 37 |
+| The same of written rows | 0.00% | 0.06% | 8 | 6 | 11 | 10 |
+| An upsert of 61 MiB | 2.67% | 0.28% | 55 | 3 | 861 | 668 |
+| An upsert of 10,000 rows of 300 dimensions as JSON | 1.50% | 0.50% | 51 | 7 | 783 | 506 |
+
+The machine itself caused up to 0.83%, as the first row shows; six other runs without a large request had at most 0.07%. The misses of
+the searches and lookups with long timeouts came and went between runs. Two kinds recurred, and so **miss the goal**:
+
+- Beside an upsert at the size limit, 0.11% to 0.40% missed in four runs, although the serving thread has no long slice. The cause was not traced.
+- A query of 20 ms with a timeout of 20 ms keeps the thread busy at the same priority and with an earlier deadline. Two runs had 0.43% and 0.44%.
+
+A sharded cluster was not measured. Its coordinator parses each response of up to 16 MiB in one step.
+
+A plain query at k = 100 took 96 to 126 µs of the node's CPU time in three runs, against 103 to 110 in four alternating ones before. An earlier
+series had 126 to 136 against 116 to 131, and at k = 2,000 it had 327 to 367 against 328 to 339. These runs cannot exclude a cost of a few percent.
+
+## What failed
+
+- With slices alone, 15% to 20% still missed beside the huge query with a timeout of 250 ms. The first guess was the size of the parts. The slices of 20 ms
+  came from seven local bundles, each with its own parts, since they had the size limit of a message. With one bundle the slices fell to 8 ms, and the misses stayed.
+  Near its deadline, the query came first with all the work that it could not finish, so the others were refused. A query with over 30 ms of merging now continues as a batch query.
+- An independent test found that a slice waited for the reads of a whole batch job, so a `get` of one written row took 5 to 13 s. An idle thread now starts any slice.
+- It also found that lookups of attributes made a search on local shards depend on the store. If the id index is there, local scans now keep up to 256 MiB.

@@ -13,7 +13,6 @@ MAX_PER_GROUP = 2
 IDS = np.arange(ROW_COUNT)
 VECTORS = np.random.default_rng(0).standard_normal((ROW_COUNT, 4), np.float32)
 COUNTRIES = np.array(["br", "de", "fr"], object)[IDS % 3]
-# The range of these integers has gaps.
 TIERS = 10 * (IDS % 3)
 
 
@@ -39,7 +38,7 @@ def search_exactly(queries, groups, is_eligible):
     return ids[:K]
 
 
-def check_searches(client, name, groups, is_eligible=IDS >= 0, **options):
+def check_searches(client, name, groups, is_eligible=IDS >= 0, max_list_count=100, **options):
     options |= {"group_by": name, "max_per_group": MAX_PER_GROUP, "return_attributes": name}
     hits = []
     for queries in (VECTORS[0], VECTORS[1], VECTORS[2:5]):
@@ -48,6 +47,7 @@ def check_searches(client, name, groups, is_eligible=IDS >= 0, **options):
         assert result.attributes[name].tolist() == groups[result.ids].tolist()
         assert collections.Counter(groups[result.ids]) == collections.Counter(groups[expected_ids])
         assert np.all(np.diff(result.distances) >= 0)
+        assert result.cost.lists_scanned <= max_list_count
         hits.extend(np.isin(expected_ids, result.ids))
     assert np.mean(hits) >= 0.9
 
@@ -56,7 +56,8 @@ def test_groups_without_rows_do_not_fail_a_search(client):
     check_searches(client, "tier", TIERS)
     check_searches(client, "tier", TIERS, TIERS > 0, filter={"tier": {"$gt": 0}})
     sellers = IDS % 1000
-    check_searches(client, "seller", sellers, sellers < 2, filter={"seller": {"$in": [0, 1]}})
+    options = {"filter": {"seller": {"$in": [0, 1]}}, "max_list_count": 400}
+    check_searches(client, "seller", sellers, sellers < 2, **options)
 
 
 def test_updates_to_new_values_do_not_fail_a_search(client):

@@ -96,6 +96,23 @@ def test_small_answer_has_its_attributes_although_those_of_the_candidates_are_la
     )
 
 
+def test_local_scans_with_large_attributes_need_no_id_index_in_the_store(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1)
+    ids, vectors = np.arange(4000), draw_vectors(4000)
+    build_export(cluster, "items", ids, vectors, k_range="10:10")
+    cluster.run("set-quota", "items", size_mb=20)
+    attributes = {"seller": ids, "tags": [get_tags(row_id) for row_id in ids]}
+    build = build_export(cluster, "items", ids, vectors, attributes, k_range="10:1000", json=True)
+    assert "the id index stays" in build.stdout
+
+    (cluster.directory / "store").rename(cluster.directory / "unmounted-store")
+    options = {"k_per_vector": 1000, "group_by": "seller", "max_per_group": 1, "timeout": 60}
+    result = cluster.connect().search(
+        "items", vectors[:32], 10, return_attributes="tags", **options
+    )
+    assert [list(tags) for tags in result.attributes["tags"]] == list(map(get_tags, result.ids))
+
+
 def read_cpu_nanoseconds(thread_directory):
     return int((thread_directory / "schedstat").read_text().split()[0])
 
