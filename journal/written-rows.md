@@ -154,7 +154,7 @@ These are single runs on a busy machine. Each entry has the scanned cells and th
 | 20 variants, `l2`, 100,000, k = 1 for a row's own vector | 125, 125 | 1,244, 632 |
 
 **What remains.** This is still an estimate, and no bound. A rare row is found only as often as its cell is scanned, so a handful of them among
-common rows that need few cells can be missed. The case of `RowSearchKnownIssueTest` rose from 0.55 to 1.00 at k = 2 and from 0.86 to 1.00 at k = 5, but stays at 0.898 at k = 10.
+common rows that need few cells can be missed. The case of `RowSearchKnownIssueTest` rose from 0.55 to 1.00 at k = 2 and from 0.86 to 1.00 at k = 5, and from 0.898 to 0.99 at k = 10 once the wider bound applied below 16 results instead of 8. The test now has a case in which a distance limit admits one row, with 0.67.
 
 ## Filters and deleted rows
 

@@ -8,9 +8,9 @@ was 0.68 to 0.75, where 0.5.0 had 0.99. The unit tests' generator also showed 0.
 **Cause.** Such a row hardly moves the centroid or the radius of its cell, so only scanning finds it. With few results, one extreme row or the distance
 limit set the bound, and the tail of the common rows predicted nothing beyond it. 0.5.0 always judged at least 40 rows at a target of 0.9, and the new rule had dropped that minimum.
 
-**Fix.** A search with fewer than 8 results must also pass for a bound within the measured tail. A result beyond the tail counts as
+**Fix.** A search with fewer than 16 results must also pass for a bound within the measured tail. A result beyond the tail counts as
 evidence of misses by the rank of its cell. See [the design](../written-rows.md#rare-kinds-of-row), which also says what remains.
 
-**Cost.** A search with fewer than 8 results among the written rows takes 2 to 3 times the CPU time on `tower`: 419 instead of 187 µs for 300,000 rows.
+**Cost.** When the limit was 8 results, such a search took 2 to 3 times the CPU time on `tower`: 419 instead of 187 µs for 300,000 rows.
 
 **Test.** `RowSearchRareKindTest`, and the depths 1, 2 and 5 of `RowSearchMixtureTest`.

@@ -29,9 +29,9 @@ constexpr double kCellCountMargin = 1.15;
 constexpr double kMaxCellGrowth = 3;
 // The answer may have only the first results, so those up to this fraction reach the target too.
 constexpr size_t kPrefixDivisor = 16;
-// A search with fewer results is also estimated for a wider bound: the score of this rank among the
-// best rows of the cells. The allowed misses are then those of the last count of results.
-constexpr size_t kMinResultCount = 8;
+// A search with fewer results than that divisor, in which one missed row can take all allowed
+// misses, is instead estimated for a wider bound: the score of this rank among the best rows of the
+// cells. The allowed misses are then those of the last count of results.
 constexpr size_t kWideBoundRank = 16;
 constexpr size_t kWideBoundResultCount = 5;
 
@@ -165,7 +165,7 @@ double RowSearch::EstimateMissRatio() {
   };
   const double ratio = estimate_ratio(bound_);
   if (ratio > 1) return ratio;
-  if (results_.size() < kMinResultCount) {
+  if (results_.size() < kPrefixDivisor) {
     // One extreme row would otherwise end the search before it has seen a rare kind of row.
     std::vector<float> scores;
     for (const ScannedCell& cell : scanned_cells_) {
@@ -176,7 +176,6 @@ double RowSearch::EstimateMissRatio() {
     ranking_.MeasureCosines(scanned_cells_, /*results=*/{});
     return ranking_.EstimateMissRatio(kWideBoundResultCount, 1 - query_.recall_target);
   }
-  if (results_.size() < kPrefixDivisor) return ratio;
   const auto last = results_.begin() + (results_.size() / kPrefixDivisor - 1);
   std::ranges::nth_element(results_, last, {}, &Result::neighbor);
   ranking_.SetBound(last->neighbor.distance / distance_scale_);

@@ -164,9 +164,15 @@ std::vector<double> MeasureRecalls(Metric metric, const Mixture& mixture) {
   return recalls;
 }
 
-// An expected failure: nearly all queries need one row, whose cell has rows of another kind.
-TEST(RowSearchKnownIssueTest, StillMissesAFrequentNeighborInACellOfAnotherKind) {
+// Nearly all queries need one row, whose cell has rows of another kind.
+TEST(RowSearchRareKindTest, FindsAFrequentNeighborInACellOfAnotherKind) {
   EXPECT_THAT(MeasureRecalls(kInnerProduct, GetMixture(/*number=*/76)),
+              testing::Each(testing::Ge(kRecallTarget)));
+}
+
+// An expected failure, for a distance limit that admits one row.
+TEST(RowSearchKnownIssueTest, StillMissesTheOnlyRowWithinTheDistanceLimit) {
+  EXPECT_THAT(MeasureRecalls(kInnerProduct, GetMixture(/*number=*/14)),
               testing::Contains(testing::Lt(kRecallTarget)));
 }
 
