@@ -47,6 +47,8 @@ void VisitEntryPredicate(const Codec& codec, const char* list, const ColumnFilte
 size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, const char* list,
                                 size_t entry_count) {
   entry_count_ = entry_count;
+  lost_positions_.clear();
+  gained_positions_.clear();
   positions_.resize(entry_count);
   std::iota(positions_.begin(), positions_.end(), 0);
   ApplyNode({codec, filter, list}, filter.root(), /*kept_outcome=*/true, /*depth=*/0, positions_);
@@ -108,7 +110,9 @@ void EntryFilter::ApplyUpdatedCondition(const Scan& scan, const ColumnFilter& co
     const auto key =
         condition.updates->FindKey(update, /*after_revision=*/0, scan.filter.revision());
     if (key && (condition.has_matching_updates || is_accepted_[index] != 0)) {
-      is_accepted_[index] = condition.MatchesKey(*key) ? 1 : 0;
+      const uint32_t is_accepted = condition.MatchesKey(*key) ? 1 : 0;
+      if (std::exchange(is_accepted_[index], is_accepted) == is_accepted) continue;
+      (is_accepted != 0 ? gained_positions_ : lost_positions_).push_back(positions[index]);
     }
   }
   const uint32_t* is_accepted = is_accepted_.data();

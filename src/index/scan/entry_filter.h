@@ -28,6 +28,9 @@ class EntryFilter {
 
   // The indices of those entries, ascending.
   const std::vector<uint32_t>& positions() const { return positions_; }
+  // The entries for which an update has made a condition false, and true. They may repeat.
+  const std::vector<uint32_t>& lost_positions() const { return lost_positions_; }
+  const std::vector<uint32_t>& gained_positions() const { return gained_positions_; }
 
  private:
   struct Scan {
@@ -43,6 +46,8 @@ class EntryFilter {
                              std::vector<uint32_t>& positions);
 
   std::vector<uint32_t> positions_;
+  std::vector<uint32_t> lost_positions_;
+  std::vector<uint32_t> gained_positions_;
   // By depth. References to a deque's elements survive its growth.
   std::deque<std::vector<uint32_t>> undecided_positions_;
   // The buffers of ApplyUpdatedCondition.

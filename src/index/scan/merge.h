@@ -36,6 +36,9 @@ struct ScanStatistics {
   // For each id of the ShardResult, the distinct rejected rows that precede it. Empty if either
   // count exceeds a limit, which is low if the rejected entries are no nearer than the others.
   std::vector<uint32_t> rejected_counts;
+  // About how many more rows before the last result matched the filter without its updates.
+  // Negative if updates have added more matches than they have removed.
+  float lost_result_count = 0;
 };
 
 // A ShardResult that is stored elsewhere, for example in a reply message.

@@ -53,6 +53,19 @@ bool ShouldCountRejectedRows(const EntrySelector& eligible, const EntrySelector&
          kMinCountedEntryRatio * static_cast<double>(far_count * eligible_near_count);
 }
 
+// Rows are counted by their entries, since a row with more copies is easier to find.
+float EstimateLostResultCount(const EntrySelector& eligible, const ShardResult& result,
+                              std::span<const float> lost_distances,
+                              std::span<const float> gained_distances) {
+  if (lost_distances.empty() || result.ids.empty()) return 0;
+  const float max_distance = std::ranges::max(result.distances);
+  const auto is_near = [max_distance](float distance) { return distance <= max_distance; };
+  const ptrdiff_t lost_count = std::ranges::count_if(lost_distances, is_near) -
+                               std::ranges::count_if(gained_distances, is_near);
+  return static_cast<float>(lost_count) * static_cast<float>(result.ids.size()) /
+         static_cast<float>(std::max<size_t>(eligible.CountEntries(max_distance), 1));
+}
+
 }  // namespace
 
 struct ShardScanner::State {
@@ -66,6 +79,9 @@ struct ShardScanner::State {
   EntryFilter entry_filter;
   // With a filter: the other entries of the lists that have an eligible one.
   EntrySelector rejected_entries;
+  // Those of EntryFilter::lost_positions and gained_positions.
+  std::vector<float> lost_distances;
+  std::vector<float> gained_distances;
   ListScorer scorer;
   EntrySelector selector;
 };
@@ -87,6 +103,8 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
   state_->error_models.clear();
   state_->factors.clear();
   state_->rejected_entries.Reset(codec.id_bits());
+  state_->lost_distances.clear();
+  state_->gained_distances.clear();
   state_->selector.Reset(codec.id_bits());
 }
 
@@ -100,9 +118,21 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
     entry_count =
         state_->entry_filter.FindEntries(codec, *state_->filter, list.data(), entry_count);
   }
-  if (entry_count == 0) return;
+  const EntryFilter& entry_filter = state_->entry_filter;
+  if (entry_count == 0 && (state_->filter == nullptr || entry_filter.lost_positions().empty())) {
+    return;
+  }
   float* distances = state_->selector.ReserveDistances(header.entry_count);
   state_->scorer.ScoreList(codec, header, list.data(), next_data, distances);
+  if (state_->filter != nullptr) {
+    for (const uint32_t i : entry_filter.lost_positions()) {
+      state_->lost_distances.push_back(distances[i]);
+    }
+    for (const uint32_t i : entry_filter.gained_positions()) {
+      state_->gained_distances.push_back(distances[i]);
+    }
+    if (entry_count == 0) return;
+  }
   if (state_->estimates_errors && codec.encoding() == kResidualEncoding) {
     state_->error_models.emplace_back(codec, list.data(), state_->scorer.scratch());
     std::vector<uint32_t>& factors = state_->factors;
@@ -151,6 +181,8 @@ bool ShardScanner::LacksEntries() const { return state_->selector.LacksEntries()
 void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
                                      ScanStatistics& statistics) const {
   state_->selector.ComputeStatistics(lists, state_->codec->list_capacity(), result.ids, statistics);
+  statistics.lost_result_count = EstimateLostResultCount(
+      state_->selector, result, state_->lost_distances, state_->gained_distances);
   statistics.rejected_counts.clear();
   const float max_distance = state_->selector.max_selected_distance();
   if (result.ids.size() >
@@ -167,6 +199,8 @@ void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardR
 void ShardScanner::ReleaseEntries() {
   state_->error_models = std::vector<ResidualErrorModel>();
   state_->factors = std::vector<uint32_t>();
+  state_->lost_distances = std::vector<float>();
+  state_->gained_distances = std::vector<float>();
   state_->selector.Reset(/*id_bits=*/0);
   state_->rejected_entries.Reset(/*id_bits=*/0);
 }

@@ -78,6 +78,7 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
                                            response.measured_shares().end());
     task.statistics.rejected_counts.assign(response.rejected_counts().begin(),
                                            response.rejected_counts().end());
+    task.statistics.lost_result_count = response.lost_result_count();
     if (!task.attribute_columns.empty() &&
         (!task.tuples.ParseTuples(response.attribute_tuples(), task.attribute_columns.size()) ||
          task.tuples.size() != task.result.ids.size())) {

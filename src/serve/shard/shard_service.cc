@@ -126,11 +126,13 @@ void WriteScanOutput(ShardTask& task, pb::ShardResponse& response) {
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
   response.mutable_errors()->Assign(task.result.errors.begin(), task.result.errors.end());
-  const auto& [first_list_indices, measured_shares, rejected_counts] = task.statistics;
+  const auto& [first_list_indices, measured_shares, rejected_counts, lost_result_count] =
+      task.statistics;
   response.mutable_first_list_indices()->Assign(first_list_indices.begin(),
                                                 first_list_indices.end());
   response.mutable_measured_shares()->Assign(measured_shares.begin(), measured_shares.end());
   response.mutable_rejected_counts()->Assign(rejected_counts.begin(), rejected_counts.end());
+  response.set_lost_result_count(lost_result_count);
   if (!task.attribute_columns.empty()) response.set_attribute_tuples(std::move(task.tuples.bytes));
   response.mutable_distance_reductions()->Assign(task.distance_reductions.begin(),
                                                  task.distance_reductions.end());
