@@ -38,7 +38,27 @@ These single runs send a narrow topic to 20,000 `tower` rows at k = 100. The sto
 I had expected the recalibration always to help. With 20 queries a second one gave 0.60, for a reason that I have not found.
 A region therefore follows the first correction that had under 300 live queries and has not helped.
 
+## Traffic that repeats a few queries
+
+Five queries with a mean of 0.84 say nothing about the model, but their recall has no noise: every request gets the same answer. If traffic with under 30 distinct queries
+has 100 audited requests whose mean misses the target, those with 16 requests and a recall 0.01 below it now get a region at once. It has exactly these
+points. A ball around a few unrelated queries would cover all traffic, and a recalibration [raises the counts of all queries](bugs/popular-query-causes-recalibration.md).
+The region of any other frequent query has the same shape.
+
+## A shortfall inside a region
+
+The estimate of a query's misses is not a proof. It overlooks 10 close variants of an item, for example, and the controller then only repeated its corrections.
+
+| Option | Consequence |
+| --- | --- |
+| Refuse every query of the region | A ball can cover all traffic, most of which is healthy |
+| **Publish the region again with a higher `strictness`** | Each step doubles the first lists and quadruples the estimated misses, and the first one also changes to the precise lists |
+
+The queries therefore reach the target or are refused by their own estimate, after at most 8 steps of one audit each. Only answers that were neither refused nor flagged
+cause a step, or the refusals themselves would raise it to the limit.
+
 ## What remains
 
-The estimate of a query's misses is not a proof. If an audit finds a shortfall inside a region, the controller only
-repeats its corrections with the usual backoff, and `status` shows the shortfall.
+A shortfall among the written rows gets no region, which would not change their search. It is corrected only by a rebuild.
+
+**Tests.** `ShortfallRegionsTest`, `test_five_queries_slightly_below_the_target_are_corrected_alone`, `test_shortfall_that_queries_cannot_estimate_is_corrected_or_refused`.

@@ -8,9 +8,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import search_exactly
-from harness.data_families import ScoredIndex
+from harness.data_families import ScoredIndex, estimate_recall
 from harness.paging import measure_last_page_recalls
-from harness.recall import assert_promise_holds
+from harness.recall import TARGET, assert_promise_holds
 
 ROW_COUNT = 60_000
 BRAND_COUNT = 600
@@ -213,3 +213,31 @@ def test_a_filter_for_another_kind_of_row_keeps_the_promise(start_cluster):
     for k in (10, 100):
         hit_counts, _ = index.count_hits(queries, k, kinds == 1, filter={"kind": 1})
         assert_promise_holds(hit_counts / k, k)
+
+
+def test_updates_that_remove_popular_rows_from_a_filter_keep_its_recall(start_cluster):
+    settings = {"controller.auto_compaction": False, "node.queries_per_recall_audit": 0}
+    cluster, random = start_cluster(nodes=2, workers=2, settings=settings), np.random.default_rng(1)
+    base = np.float32(random.normal(size=(30_000, 32)) * random.lognormal(0, 0.2, (30_000, 1)))
+    log, queries = np.split(np.float32(random.normal(size=(3200, 32))), [3000])
+    stocks = np.int64(random.random(len(base)) < 0.3)
+    options = {"k_range": "10:1000", "max_excluded_ids": 0}
+    index = ScoredIndex(cluster, "items", "ip", base, {"stock": stocks}, log, **options)
+
+    def measure_recall(k):
+        return estimate_recall(*index.count_hits(queries, k, stocks == 1, filter={"stock": 1}))[0]
+
+    measure_recall(1000)
+    list_count = index.mean_list_count
+    # These updates add as many matches as they remove.
+    ids = random.choice(len(base), 1500, replace=False)
+    stocks[ids] = random.permutation(stocks[ids])
+    index.client.update("items", ids, {"stock": stocks[ids]})
+    assert measure_recall(1000) >= TARGET
+    assert index.mean_list_count < 1.1 * list_count
+
+    popular_ids = np.argsort(-np.linalg.norm(base, axis=1))
+    for ids in np.split(popular_ids[:3600], 4):
+        stocks[ids] = 0
+        index.client.update("items", ids, {"stock": stocks[ids]})
+        assert min(measure_recall(100), measure_recall(1000)) >= TARGET

@@ -1,25 +1,14 @@
 """Open bugs of the recall promise; see docs/reference/known-issues.md."""
 
-import contextlib
-import itertools
-
 import numpy as np
 import pytest
 
-import flashvec
-from harness import generate_dataset, wait_until
-from harness.data_families import ScoredIndex
+from harness import generate_dataset
+from harness.data_families import ScoredIndex, estimate_recall, misses_target
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
-from test_drift import (
-    FREQUENT_AUDITS,
-    NO_AUDITS,
-    build_and_delete_input,
-    find_missed_topic,
-    generate_mix,
-    generate_region,
-)
+from test_changed_regions import generate_vectors
+from test_drift import NO_AUDITS, build_and_delete_input, find_missed_topic, generate_mix
 from test_filter_calibration import measure_range_recalls
-from test_query_samples import measure_recalls_below_the_range
 
 
 @pytest.mark.xfail(reason="no version has a sample of that model's space", strict=True)
@@ -45,50 +34,6 @@ def test_narrow_topic_like_the_sample_reaches_the_target_before_any_audit(start_
 
 
 @pytest.mark.xfail(
-    reason="the gate tests the queries of k = 1 at every k below the range",
-    raises=flashvec.InvalidArgumentError,
-    strict=False,
-)
-def test_correction_keeps_answering_a_k_whose_requests_reach_the_target(start_cluster, tmp_path):
-    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": False}
-    cluster = start_cluster(nodes=1, workers=4, settings=settings)
-    random = np.random.default_rng(1)
-    # The log lacks a region whose items have 20 variants. Its queries request only k = 1.
-    variants = random.normal(np.repeat(generate_mix(random, 0, 250), 20, axis=0), 0.0001)
-    variants /= np.linalg.norm(variants, axis=1, keepdims=True)
-    base, log, usual = np.split(generate_region(random, 10_600, 30, 30), [5000, 6000])
-    base = np.concatenate([base, np.float32(variants)])
-    options = {"k_range": "300:300", "max_excluded_ids": 0, "no_precise_lists": True}
-    build_and_delete_input(cluster, tmp_path, base, log, **options)
-    hard = generate_mix(random, 0, 400)
-    batches = itertools.cycle(zip(np.split(usual, 50), np.split(hard, 50), strict=True))
-    client = cluster.connect()
-    assert measure_recalls(client, base, usual[::46], 5)[0].mean() >= TARGET
-
-    def has_version_changed():
-        usual_batch, hard_batch = next(batches)
-        # The refusal of k = 1 is correct.
-        with contextlib.suppress(flashvec.InvalidArgumentError):
-            client.search_batch("items", hard_batch, k=1, timeout=60, allow_below_target=True)
-        client.search_batch("items", usual_batch[::46], k=5, timeout=60)
-        return client.search_batch("items", usual_batch, k=300, timeout=60)[0].version > 1
-
-    wait_until(has_version_changed, timeout=80)
-    assert len(client.search("items", usual[0], k=5, timeout=60).ids) == 5
-
-
-@pytest.mark.xfail(
-    reason="without a precise tier, the gate accepts an insignificant shortfall",
-    raises=AssertionError,
-    strict=True,
-)
-def test_k_below_the_range_reaches_the_target_without_a_precise_tier(start_cluster):
-    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
-    spreads = (0.03, 0.06, 0.1, 0.15)
-    assert min(measure_recalls_below_the_range(cluster, spreads, max_excluded_ids=0)) >= TARGET
-
-
-@pytest.mark.xfail(
     reason="the codes of a filtered query are sized for the mean",
     raises=AssertionError,
     strict=True,
@@ -107,3 +52,34 @@ def test_frequent_query_reaches_the_target_under_every_filter(start_cluster):
         for width in (10, 30, 50)
     ]
     assert np.min(recalls) >= TARGET - 0.011
+
+
+@pytest.mark.xfail(
+    reason="a version stores at most 512 removed rows", raises=AssertionError, strict=True
+)
+def test_small_group_among_many_removed_rows_reaches_the_target(start_cluster):
+    settings = NO_AUDITS | {"controller.auto_compaction": False}
+    cluster, random = start_cluster(nodes=1, workers=2, settings=settings), np.random.default_rng(3)
+    base, log, centers = (generate_vectors(random, count) for count in (20_000, 3000, 12))
+    index = ScoredIndex(cluster, "items", "ip", base, {}, log, k_range="10:30")
+    index.delete_rows(np.union1d(index.find_neighbors(centers, 12), np.arange(600)))
+    cluster.run("rebuild", "items")
+    queries = np.repeat(centers, 50, axis=0) + 0.2 * generate_vectors(random, 600)
+    assert estimate_recall(*index.count_hits(queries, 10))[0] >= TARGET
+
+
+@pytest.mark.xfail(
+    reason="a cluster with few anchors does not show its center", raises=AssertionError, strict=True
+)
+def test_queries_near_the_center_of_a_small_cluster_reach_the_target(start_cluster):
+    cluster, random = (
+        start_cluster(nodes=1, workers=2, settings=NO_AUDITS),
+        np.random.default_rng(1),
+    )
+    centers = random.normal(0, 10, (3, 8))
+    rows = np.float32(random.normal(centers[random.integers(3, size=150_400)]))
+    base, log = np.split(rows, [150_000])
+    options = {"k_range": "10:100", "max_excluded_ids": 0}
+    index = ScoredIndex(cluster, "items", "l2", base, {}, log, **options)
+    queries = np.float32(random.normal(np.repeat(centers, 10, axis=0), 0.02))
+    assert not misses_target(*index.count_hits(queries, 100))

@@ -220,6 +220,20 @@ def test_k_below_the_range_reaches_the_target_although_the_gate_has_few_queries(
     assert min(recalls) >= TARGET
 
 
+def test_k_below_the_range_reaches_the_target_without_a_precise_tier(cluster):
+    recalls = measure_recalls_below_the_range(cluster, (0.03, 0.06, 0.1, 0.15), max_excluded_ids=0)
+    assert len(recalls) >= 8
+    assert min(recalls) >= TARGET
+
+
+def test_unproven_k_below_the_range_is_refused_without_precise_lists(cluster):
+    options = {"max_excluded_ids": 0, "no_precise_lists": True}
+    assert min(measure_recalls_below_the_range(cluster, (0.03,), **options)) >= TARGET
+    cluster.run("recalibrate", "variants0")
+    with pytest.raises(flashvec.InvalidArgumentError, match="--k-range that includes k"):
+        cluster.connect().search("variants0", np.ones(32, np.float32), 1, timeout=60)
+
+
 def test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target(cluster, tmp_path):
     base = generate_unit_vectors(0, 10_000)
     options = {"k_range": "1000:1000", "max_excluded_ids": 1000, "bits_per_dimension": 6}

@@ -150,14 +150,15 @@ def test_means_of_several_queries_reach_the_target(cluster, tmp_path):
     assert list_counts[1] < list_counts[8] / 1.5
 
 
-@pytest.mark.xfail(reason="lists of the other kind count as evidence of convergence", strict=True)
-def test_kind_that_the_log_lacks_reaches_the_target_beside_shorter_rows(cluster):
+@pytest.mark.parametrize(
+    "options", [{"k_range": "10:100", "max_excluded_ids": 0, "encoding": "raw"}, {}]
+)
+def test_kind_that_the_log_lacks_reaches_the_target_beside_shorter_rows(cluster, options):
     random = np.random.default_rng(1)
     deviations = np.array([[1] * 24 + [0.03] * 24, [0.03] * 24 + [0.55] * 24])
     base, log, queries = (
         np.float32(random.normal(0, deviations[kinds]))
         for kinds in (random.integers(2, size=30_000), [1] * 1500, [0] * 200)
     )
-    options = {"k_range": "10:100", "max_excluded_ids": 0, "encoding": "raw"}
     index = ScoredIndex(cluster, "items", "l2", base, {}, log, **options)
     assert not misses_target(*index.count_hits(queries, 10))

@@ -40,15 +40,22 @@ of 10 variants, `--k-range 1000:1000` and 3,000 queries. Each cell is the recall
 | 6% | Refused, unchanged | 0.862, 42 → 0.997, 162 | 0.961, 41, unchanged |
 | 10% | 0.877, 41 → 0.997, 162 | 0.905, 41 → 0.996, 162 | 0.962, 41, unchanged |
 
-No k in the range changes. A version without that tier, as with a small `--max-excluded-ids`, still passes such a shortfall:
-`test_k_below_the_range_reaches_the_target_without_a_precise_tier` is an expected failure.
+No k in the range changes.
+
+**Without that tier.** A version with a small `--max-excluded-ids` still passed such a shortfall. It usually has precise lists that are not calibrated, so
+such a k now reads those and checks its answer, through `max_unproven_k`. On the same data, k = 1 and 3 rose to 1.00, and k = 10 is unchanged. They read at least 320 precise
+lists instead of about 43 compact ones. Checking the compact codes instead was rejected on paper: the estimate takes the density from the next 20 results, and so overlooks 10 close variants.
+
+A version without any precise lists refuses such a k. To keep sampling noise from refusing it on some days, only a build from an export begins to do so, and later versions keep
+the limit while the k stays unproven. Raw lists need neither.
 
 **Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. Such a correction
-adds no refusal if all requests below the range together reach the target on average. Otherwise it
-[can also refuse a k whose own requests reach it](correction-refuses-healthy-k.md). Under about 5% of the traffic, the refusal can take a further correction.
+adds no refusal if all requests below the range together reach the target on average. It
+[keeps every larger k whose own requests reach it](correction-refuses-healthy-k.md). Under about 5% of the traffic, the refusal can take a further correction.
 The limits of exclusions are still measured on all queries.
 
 **Tests.** `test_k_below_the_range_reaches_the_target_although_the_gate_has_few_queries`, `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
 `test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`, `test_correction_keeps_answering_a_k_below_the_range`,
 `test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range`, `test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range`,
-`test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused`, `AuditedRequestsBelowTheRangeGetMoreBits`.
+`test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused`, `AuditedRequestsBelowTheRangeGetMoreBits`,
+`test_k_below_the_range_reaches_the_target_without_a_precise_tier`, `test_unproven_k_below_the_range_is_refused_without_precise_lists`.

@@ -26,8 +26,9 @@ Queries at 1% of the usual distance from the center, with a seed that did not ch
 | A lower bound of the sum of squared affinities | It detects a third of the centers of three clusters |
 
 **Cost.** Up to about 0.2% of ordinary queries take a second batch. The center of a cluster with under about ten anchors is usually not detected, and is left to the audit.
+With three clusters of 50,000 rows and a log of 400 queries, the centers had 0.64. Ten other layouts of 4 to 30 clusters, with 500 to 6,000 queries, had at least 0.94.
 
-**Test.** `test_queries_near_the_mean_of_the_rows_reach_the_target`.
+**Tests.** `test_queries_near_the_mean_of_the_rows_reach_the_target`. `test_queries_near_the_center_of_a_small_cluster_reach_the_target` is an expected failure.
 
 ## Means of queries on trained embeddings
 

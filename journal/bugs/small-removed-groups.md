@@ -30,4 +30,16 @@ that if k / 4 exceeds the removed rows.
 **Open.** With more removed rows, a small group is found only as before. If over 2% of the gate's queries are behind the groups, as after training on that
 traffic, they do not check their answers and have the gate's guarantee: single groups had 0.89 to 0.93.
 
+A further attempt looked for a signal that needs no stored rows. Behind removed rows, the first results are denser than the next 40 explain. With exact distances, these
+shares of the queries behind 15 to 45 removed rows fall below a threshold:
+
+| Ordinary queries below it | Gaussian, 20,000 rows | `tower`, 60,000 rows |
+| --- | --- | --- |
+| 0.2% | 3% | 1% to 2% |
+| 2% | 13% to 16% | 14% to 17% |
+| 10% | 38% to 43% | 37% to 45% |
+
+Ordinary queries would pay several times for a gain of about 0.01, so it was not built. Storing every removed row costs each query 5.5 ns for each of them, and a usual compaction removes
+over 10,000. With 600 further deleted rows, groups of 12 to 20 have 0.88 to 0.91: `test_small_group_among_many_removed_rows_reaches_the_target` is an expected failure.
+
 **Tests.** `test_queries_behind_small_groups_of_removed_rows_reach_the_target`, `test_small_groups_of_removed_rows_outlast_new_training`.

@@ -439,6 +439,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     NormalizeQuery(state.metric(), {sample.mutable_vector()->mutable_data(), query.vector.size()});
     sample.set_has_raw_encoding(searcher.codec().encoding() == kRawEncoding);
     sample.set_has_precise_tier(searcher.codec().ToProto().has_precise_tier());
+    sample.set_has_precise_lists(searcher.codec().GetPreciseListCodec() != nullptr);
     sample.set_has_filters(!searcher.codec().ToProto().attributes().empty());
     if (!queries.filter_cases.empty()) {
       RETURN_IF_ERROR(MeasureFilterCases(state, model, searcher,

@@ -230,14 +230,23 @@ uint32_t FindMaxMissedK(Samples samples, const pb::CalibrationState& state, int 
   return 0;
 }
 
-// A k below the range is refused only for a significant shortfall. Wherever the gate does not show
-// that the compact codes reach the target, it therefore reads the precise lists.
-void MoveUnprovenKsToPreciseTier(Samples samples, int first_curve_index,
-                                 pb::CalibrationState& state) {
-  if (!state.model().has_tier_limits()) return;
+// Wherever the gate does not show that the compact codes reach the target, a k below the range
+// reads the precise lists, or is refused if there are none.
+void RestrictUnprovenKs(Samples samples, int first_curve_index, const CalibrationAttempt& attempt,
+                        pb::CalibrationState& state) {
   const uint32_t max_k = FindMaxMissedK(samples, state, first_curve_index, MayRecallBeBelow);
-  pb::TierLimits& limits = *state.mutable_model()->mutable_tier_limits();
-  if (max_k > 0) limits.set_min_compact_k(std::max(limits.min_compact_k(), max_k + 1));
+  if (max_k == 0 || samples[0]->has_raw_encoding()) return;
+  pb::ProbeModel& model = *state.mutable_model();
+  if (model.has_tier_limits()) {
+    pb::TierLimits& limits = *model.mutable_tier_limits();
+    limits.set_min_compact_k(std::max(limits.min_compact_k(), max_k + 1));
+  } else if (samples[0]->has_precise_lists()) {
+    model.set_max_unproven_k(std::max(model.max_unproven_k(), max_k));
+  } else {
+    pb::RecallReport& report = *state.mutable_report();
+    report.set_max_refused_k(
+        std::max(report.max_refused_k(), std::min(max_k, attempt.max_refusable_unproven_k)));
+  }
 }
 
 // Returns the samples that are the nearest to any of the canonical queries in `query_values`.
@@ -592,8 +601,8 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
     RETURN_IF_ERROR(
         CheckMissedRequest(attempt.missed_request, samples, std::ssize(ks) + 1, report));
   }
-  MoveUnprovenKsToPreciseTier(samples, std::ssize(ks) + 1, state);
   *state.mutable_report() = std::move(report);
+  RestrictUnprovenKs(samples, std::ssize(ks) + 1, attempt, state);
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include "build/stages/drift_correction.h"
 
+#include <algorithm>
+
 #include "build/stages/draft_manifest.h"
 #include "index/encoding/codec.h"
 #include "index/query/shortfall_regions.h"
@@ -15,15 +17,20 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
   const bool is_last = context.input().is_last_calibration_attempt();
   CalibrationAttempt attempt{.is_last = is_last,
                              .can_add_bits = !is_last,
-                             .may_add_precise_tier = context.input().may_add_precise_tier()};
-  if (!spec.has_correction() || state.round() != pb::CALIBRATION_ROUND_GATE) {
+                             .may_add_precise_tier = context.input().may_add_precise_tier(),
+                             .max_refusable_unproven_k = UINT32_MAX};
+  const bool is_recalibration = spec.has_base_manifest();
+  if ((!is_recalibration && !spec.has_rebuilt_manifest()) ||
+      state.round() != pb::CALIBRATION_ROUND_GATE) {
     return FinishCalibrationRound(state, blocks, attempt);
   }
 
-  const bool is_recalibration = spec.has_base_manifest();
   ASSIGN_OR_RETURN(const pb::VersionManifest served,
                    ReadManifest(context.store(),
                                 is_recalibration ? spec.base_manifest() : spec.rebuilt_manifest()));
+  const uint32_t served_refused_k = served.recall_report().max_refused_k();
+  attempt.max_refusable_unproven_k = served_refused_k;
+  if (!spec.has_correction()) return FinishCalibrationRound(state, blocks, attempt);
   attempt.can_add_bits |= is_recalibration && spec.correction().may_rebuild() &&
                           served.codec().encoding() != kRawEncoding &&
                           served.build_options().bits_per_dimension() == 0;
@@ -37,7 +44,10 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
   const bool may_refuse = spec.correction().misses_mean_below_range() && !attempt.can_add_bits;
   pb::RecallReport& report = *next.mutable_report();
   if (!may_refuse || report.max_refused_k() < missed.k()) {
-    report.set_max_refused_k(served.recall_report().max_refused_k());
+    report.set_max_refused_k(served_refused_k);
+  } else if (const uint32_t healthy_k = spec.correction().min_healthy_k(); healthy_k > 0) {
+    // The gate tests every query at every k, also those that callers send only with a smaller one.
+    report.set_max_refused_k(std::min(report.max_refused_k(), healthy_k - 1));
   }
   if (!may_refuse || missed.max_excluded_ids() == 0) {
     *report.mutable_exclusion_limits() = served.recall_report().exclusion_limits();

@@ -104,6 +104,11 @@ std::optional<RecallViolation> CheckMean(const SampleMoments& recalls, double st
       absl::StrFormat("%d answers have a mean recall of %.3f", recalls.count(), recalls.GetMean())};
 }
 
+bool HasLowMean(const Answers& answers, double target) {
+  const SampleMoments recalls = GetRecallMoments(answers);
+  return CheckMean(recalls, recalls.GetStandardError(), target).has_value();
+}
+
 // At most `max_share` of the answers with at least `min_k` may have a recall below `level`.
 std::optional<RecallViolation> CheckShareBelow(const Answers& answers, uint32_t min_k, double level,
                                                double max_share) {
@@ -129,9 +134,8 @@ std::optional<RecallViolation> CheckShareBelow(const Answers& answers, uint32_t 
 std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests,
                                                     const SampleMoments& query_recalls,
                                                     double target) {
-  const SampleMoments request_recalls = GetRecallMoments(requests);
   const double tolerance =
-      CheckMean(request_recalls, request_recalls.GetStandardError(), target)
+      HasLowMean(requests, target)
           ? kKindTolerance
           : std::clamp(kStandardErrorCount * std::sqrt(query_recalls.GetVariance()), kKindTolerance,
                        kTailRecallGap);
@@ -150,10 +154,12 @@ std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests,
     }
   }
   if (low_answers.empty()) return std::nullopt;
-  return MakeViolation(
+  RecallViolation violation = MakeViolation(
       absl::StrFormat("%d of %d requests repeat frequent queries and have a mean recall of %.3f",
                       low_answers.size(), requests.size(), GetRecallMoments(low_answers).GetMean()),
       low_answers);
+  violation.concerns_frequent_queries = true;
+  return violation;
 }
 
 // For distinct queries that may be too few to measure their variance.
@@ -288,13 +294,18 @@ std::optional<RecallViolation> CheckAnswers(std::span<const AuditedAnswer> answe
   const auto [distinct, effective_count] = RemoveRepeats(answers);
   const double target = version.recall().target();
   if (auto violation = CheckQueriesNearDeniedIds(distinct, target)) return violation;
-  if (distinct.size() < kMinQueryCount) {
-    if (answers.size() < kMinRepeatedRequestCount) return std::nullopt;
-    return CheckSmallKind(distinct, "of all requests", kKindStandardErrorCount, target);
-  }
   const SampleMoments query_recalls = GetRecallMoments(distinct);
   Answers requests;
   for (const AuditedAnswer& answer : answers) requests.push_back(&answer);
+  if (distinct.size() < kMinQueryCount) {
+    if (answers.size() < kMinRepeatedRequestCount) return std::nullopt;
+    auto violation = CheckSmallKind(distinct, "of all requests", kKindStandardErrorCount, target);
+    if (violation || !HasLowMean(requests, target)) return violation;
+    // The model may be healthy, but repeating a query does not average out its misses.
+    violation = CheckFrequentQueries(requests, query_recalls, target);
+    if (violation) violation->lacks_distinct_queries = true;
+    return violation;
+  }
   const auto check_shares = [&](const Answers& counted) {
     auto violation =
         CheckShareBelow(counted, kTailRuleMinK, target - kTailRecallGap, kMaxTailShare);
@@ -347,6 +358,29 @@ bool MissesMeanBelowRange(std::span<const AuditedAnswer> answers,
          CheckMean(recalls, recalls.GetStandardError(), version.recall().target()).has_value();
 }
 
+uint32_t FindMinHealthyK(std::span<const AuditedAnswer> answers,
+                         const v1::VersionSummary& version) {
+  std::map<uint32_t, SampleMoments> recalls_by_k;
+  for (const AuditedAnswer& answer : answers) {
+    if (answer.k < version.min_k()) recalls_by_k[answer.k].AddValue(answer.recall);
+  }
+  uint32_t min_k = 0;
+  for (const auto& [k, recalls] : std::views::reverse(recalls_by_k)) {
+    if (IsRecallBelow(recalls.GetMean(), version.recall().target())) break;
+    min_k = k;
+  }
+  return min_k;
+}
+
+std::optional<SilentShortfall> FindSilentShortfall(std::span<const AuditedAnswer> answers,
+                                                   const v1::VersionSummary& version) {
+  std::vector<AuditedAnswer> unflagged_answers(answers.begin(), answers.end());
+  std::erase_if(unflagged_answers, [](const AuditedAnswer& answer) { return answer.is_flagged; });
+  std::optional<RecallViolation> violation = CheckAnswers(unflagged_answers, version);
+  if (!violation) return std::nullopt;
+  return SilentShortfall{std::move(violation->queries), violation->concerns_frequent_queries};
+}
+
 std::vector<float> SampleQueriesBelowRange(std::span<const AuditedAnswer> answers, uint32_t min_k) {
   std::vector<float> values;
   for (const AuditedAnswer* answer : RemoveRepeats(answers).answers) {
@@ -378,7 +412,9 @@ std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer
   violation->misses_mean_below_range = MissesMeanBelowRange(answers, version);
   if (violation->misses_mean_below_range) {
     violation->queries_below_range = SampleQueriesBelowRange(answers, version.min_k());
+    violation->min_healthy_k = FindMinHealthyK(answers, version);
   }
+  violation->silent_shortfall = FindSilentShortfall(answers, version);
   return violation;
 }
 

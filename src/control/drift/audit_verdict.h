@@ -21,6 +21,8 @@ struct AuditedAnswer {
   uint32_t list_count = 0;
   double recall = 0;
   bool is_near_denied_ids = false;
+  // See SampledAnswer.is_below_target.
+  bool is_flagged = false;
   // See AnswerScore.
   uint32_t written_neighbor_count = 0;
   uint32_t written_hit_count = 0;
@@ -28,6 +30,12 @@ struct AuditedAnswer {
 
 // Among the written rows alone. Returns nullopt if no answer needed one.
 std::optional<double> ComputeWrittenRowRecall(std::span<const AuditedAnswer> answers);
+
+// A shortfall among the answers that the nodes took to reach the target.
+struct SilentShortfall {
+  pb::LiveQueries queries;
+  bool concerns_frequent_queries = false;
+};
 
 struct RecallViolation {
   // For the log, such as "the 80 queries with the largest k have a mean recall of 0.812".
@@ -40,6 +48,13 @@ struct RecallViolation {
   bool misses_mean_below_range = false;
   // See DriftCorrection.queries_below_range.
   std::vector<float> queries_below_range;
+  // See DriftCorrection.min_healthy_k.
+  uint32_t min_healthy_k = 0;
+  // Says nothing about other queries than `queries`, which are frequent ones.
+  bool concerns_frequent_queries = false;
+  // The traffic has too few distinct queries to show a shortfall of the model.
+  bool lacks_distinct_queries = false;
+  std::optional<SilentShortfall> silent_shortfall;
   // The written rows miss the target, which no list count changes.
   bool concerns_written_rows = false;
 };

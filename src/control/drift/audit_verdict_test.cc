@@ -81,6 +81,35 @@ TEST_F(AuditVerdictTest, JudgesTrafficThatRepeatsAFewQueries) {
   }
 }
 
+TEST_F(AuditVerdictTest, NamesFewRepeatedQueriesOnlyIfTheirMeanMissesTheTarget) {
+  for (const float other_recall : {1.0F, 0.9F}) {
+    answers_.clear();
+    for (const float recall : {0.8F, other_recall}) {
+      answers_.insert(answers_.end(), 60,
+                      {.query = std::vector<float>(8, recall), .k = 10, .recall = recall});
+    }
+    EXPECT_EQ(GetViolation().lacks_distinct_queries, other_recall < 1);
+  }
+  EXPECT_THAT(GetViolation().queries.values(), testing::Each(0.8F));
+}
+
+TEST_F(AuditVerdictTest, FlaggedAnswersAreNoSilentShortfall) {
+  AddAnswers(1000, 0.92);
+  for (AuditedAnswer& answer : AddAnswers(500, 0.5)) answer.is_flagged = true;
+  EXPECT_NE(GetViolation().description, "none");
+  EXPECT_FALSE(GetViolation().silent_shortfall.has_value());
+  AddAnswers(500, 0.5);
+  EXPECT_TRUE(GetViolation().silent_shortfall.has_value());
+}
+
+TEST_F(AuditVerdictTest, NamesTheSmallestHealthyKAboveAllThatMissTheTarget) {
+  version_.set_min_k(1000);
+  for (const auto& [k, recall] : {std::pair{1, 0.95}, {2, 0.5}, {5, 0.95}, {20, 0.95}}) {
+    for (AuditedAnswer& answer : AddAnswers(100, recall)) answer.k = k;
+  }
+  EXPECT_EQ(GetViolation().min_healthy_k, 5);
+}
+
 TEST_F(AuditVerdictTest, DetectsASmallShortfallOfTheMean) {
   AddAnswers(1000, 0.894);
   EXPECT_THAT(GetViolation().description, HasSubstr("1000 answers have a mean"));

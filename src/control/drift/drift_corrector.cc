@@ -79,13 +79,19 @@ absl::Status DriftCorrector::AdvanceCorrection(const v1::VersionInfo& version,
       (!next_step_ && !backoff_.IsCorrectionDue(violation_.queries, now))) {
     return absl::OkStatus();
   }
-  const Step step =
-      next_step_.value_or(violation_.concerns_written_rows ? Step::kRebuild : Step::kRecalibration);
+  const Step step = next_step_.value_or(GetFirstStep());
   if (MustWaitForBuild(step)) return absl::OkStatus();
   if (!std::exchange(next_step_, std::nullopt)) RecordCorrection();
   absl::Status status = StartStep(step);
   if (IsOutage(status.code())) backoff_.RecordOutage();
   return status;
+}
+
+DriftCorrector::Step DriftCorrector::GetFirstStep() const {
+  if (violation_.concerns_written_rows) return Step::kRebuild;
+  // A recalibration would raise the list counts of all queries for these few.
+  return violation_.lacks_distinct_queries && violation_.silent_shortfall ? Step::kShortfallRegion
+                                                                          : Step::kRecalibration;
 }
 
 void DriftCorrector::TrackVersion(const v1::VersionInfo& version) {
@@ -202,6 +208,7 @@ absl::Status DriftCorrector::StartStep(Step step) {
   correction.set_may_rebuild(options_.rebuild_if_out_of_reach);
   *correction.mutable_missed_request() = violation_.missed_request;
   correction.set_misses_mean_below_range(violation_.misses_mean_below_range);
+  correction.set_min_healthy_k(violation_.min_healthy_k);
   correction.mutable_queries_below_range()->Assign(violation_.queries_below_range.begin(),
                                                    violation_.queries_below_range.end());
   return StartBuild(step, *std::move(request), queries, correction);
@@ -251,14 +258,16 @@ absl::StatusOr<pb::LiveQueries> DriftCorrector::FetchWeightedQueries() {
 }
 
 absl::Status DriftCorrector::AddShortfallRegion(const pb::VersionManifest& manifest) {
-  const MatrixView queries = ViewQueries(violation_.queries);
-  if (AreInShortfallRegions(manifest.probe_model(), manifest.metric(), queries)) {
-    return absl::OkStatus();
-  }
+  if (!violation_.silent_shortfall) return absl::OkStatus();
+  const SilentShortfall& shortfall = *violation_.silent_shortfall;
+  std::optional<pb::ShortfallRegion> region = CreateShortfallRegion(
+      manifest.probe_model(), manifest.metric(), ViewQueries(shortfall.queries),
+      shortfall.concerns_frequent_queries ? RegionShape::kPoints : RegionShape::kBall);
+  if (!region) return absl::OkStatus();
   v1::StartBuildRequest request;
   request.set_recalibrate(true);
   pb::DriftCorrection correction;
-  *correction.mutable_shortfall_region() = CreateShortfallRegion(manifest.metric(), queries);
+  *correction.mutable_shortfall_region() = *std::move(region);
   return StartBuild(Step::kShortfallRegion, std::move(request), pb::LiveQueries(), correction);
 }
 

@@ -34,6 +34,7 @@ class DriftCorrector {
  private:
   enum class Step { kRecalibration, kRebuild, kShortfallRegion };
 
+  Step GetFirstStep() const;
   void TrackVersion(const v1::VersionInfo& version);
   void TrackViolation(const std::optional<RecallViolation>& violation);
   void RecordCorrection();

@@ -189,7 +189,8 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
                      .k = requested_k,
                      .excluded_id_count = excluded_id_count,
                      .list_count = answer.list_count(),
-                     .is_near_denied_ids = answer.is_near_denied_ids()});
+                     .is_near_denied_ids = answer.is_near_denied_ids(),
+                     .is_flagged = answer.is_below_target()});
     *scored_sample.add_answers() = std::move(answer);
   }
   if (batch.empty()) return batch;

@@ -61,6 +61,19 @@ double EstimateRelativeDepth(std::span<const ShardTask> scans, const MergedResul
       std::min(count_results(scan), answer.ids.size() + answer.excluded_count));
 }
 
+double EstimateDepthBeforeUpdates(std::span<const ShardTask> scans, const MergedResult& answer) {
+  double lost_count = 0;
+  double result_count = 0;
+  for (const ShardTask& scan : scans) {
+    lost_count += scan.statistics.lost_result_count;
+    result_count += static_cast<double>(scan.result.ids.size());
+  }
+  if (!(lost_count > 0) || result_count == 0 || answer.ids.empty()) return 1;
+  const double written_share =
+      static_cast<double>(answer.written_count) / static_cast<double>(answer.ids.size());
+  return (1 - written_share) * (1 + lost_count / result_count);
+}
+
 bool HasDenseFirstResults(std::span<const float> distances, size_t k) {
   const size_t count = distances.size();
   if (count < kFurtherResultCount) return false;

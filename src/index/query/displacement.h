@@ -31,6 +31,10 @@ double EstimateRelativeDepth(std::span<const uint32_t> rejected_counts, size_t r
 // The same for the filtered scan that has the most results of `answer`.
 double EstimateRelativeDepth(std::span<const ShardTask> scans, const MergedResult& answer);
 
+// The matches that the lists had up to the last result of `answer` before any update, as a multiple
+// of its results. Written rows, which include the matches of lookups, make up for lost ones.
+double EstimateDepthBeforeUpdates(std::span<const ShardTask> scans, const MergedResult& answer);
+
 // Whether the ascending `distances` are denser near the k-th than their later ranks explain, as
 // behind removed rows. About a quarter of the other queries also pass this test.
 bool HasDenseFirstResults(std::span<const float> distances, size_t k);

@@ -6,6 +6,7 @@
 
 #include "index/attributes/code_filter.h"
 #include "index/query/miss_estimate.h"
+#include "index/query/optimistic_ranking.h"
 #include "index/query/query_anchors.h"
 #include "index/query/shortfall_regions.h"
 
@@ -52,6 +53,8 @@ void ListPlanner::Start(const RoutingData& routing, const QuerySpec& query,
   difficulty_ = model.PredictDifficulty(nearest_groups_);
   anchor_distance_ = ComputeAffinities(model.proto().anchors(), routing.router->metric(),
                                        query.vector, affinities_);
+  shortfall_strictness_ =
+      FindShortfallStrictness(model.proto(), routing.router->metric(), query.vector);
   log_pooling_factor_ = 0;
   if (model.proto().has_pooled_queries() && !nearest_groups_.empty()) {
     const pb::PooledQueryModel& pooled = model.proto().pooled_queries();
@@ -121,6 +124,11 @@ void ListPlanner::StartRanking(const ShardList& homes) {
     // More lists make up for the groups that an easy query skips, but not for those of a hard one.
     limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
   }
+  max_list_count_ = options.candidate_limit;
+  if (UsesOptimisticRanking()) {
+    options.candidate_limit =
+        std::max(max_list_count_, GetOptimisticCandidateLimit(demand_.min_list_count));
+  }
   ranking_.Start(*routing_, query_->vector, homes, options);
   is_ranking_ = true;
 }
@@ -158,20 +166,18 @@ void ListPlanner::AddScores() {
     const bool is_outlier = sample_coverage_ != SampleCoverage::kDense ||
                             IsFrequentQuery(routing_->probe_model->proto().anchors(),
                                             routing_->router->metric(), query_->vector);
-    return ChooseFilteredLists(
-        filtered_ranking_.AddRanking(ranking_, PredictCorrectedListCount(), is_outlier));
+    return ChooseFilteredLists(filtered_ranking_.AddRanking(
+        ranking_, PredictCorrectedListCount() << GetShortfallStrictness(), is_outlier));
   }
-  const std::span<const ScoredList> candidates = ranking_.candidates();
-  const size_t count =
-      std::max({PredictCorrectedListCount(), sparse_list_count_, demand_.min_list_count});
-  SetLists(candidates.first(std::min(count, candidates.size())),
-           count >= candidates.size() && ranking_.IsComplete());
+  ChooseFirstLists(
+      std::max({PredictCorrectedListCount(), sparse_list_count_, demand_.min_list_count}),
+      ranking_.IsComplete());
 }
 
 SampleCoverage ListPlanner::FindSampleCoverage() const {
   const ProbeModel& model = *routing_->probe_model;
   if (log_pooling_factor_ > model.proto().pooled_queries().max_log_factor() ||
-      IsInShortfallRegion(model.proto(), routing_->router->metric(), query_->vector)) {
+      shortfall_strictness_.has_value()) {
     return SampleCoverage::kNone;
   }
   const double min_ratio = model.proto().sample_bounds().min_center_distance_ratio();
@@ -196,7 +202,8 @@ bool ListPlanner::RaiseOutlierDemand() {
       doubles_lists_ = true;
       demand_ = {.probe_k = 1,
                  .min_list_count = std::max(std::bit_floor(AddOutlierMargin(count, /*excess=*/0)),
-                                            std::bit_ceil(GetMinSampleSize(*routing_->promise)))};
+                                            std::bit_ceil(GetMinSampleSize(*routing_->promise)))
+                                   << GetShortfallStrictness()};
       return true;
     }
     sparse_list_count_ = std::min(AddOutlierMargin(count, excess), candidates.size());
@@ -248,7 +255,18 @@ void ListPlanner::ChoosePreciseLists() {
   const bool is_complete = ranking_.IsComplete();
   if (query_->filter != nullptr) ranking_.RemoveIneligibleLists();
   ranking_.MergeCandidates();
-  SetLists(ranking_.candidates(), is_complete);
+  ChooseFirstLists(max_list_count_, is_complete);
+}
+
+void ListPlanner::ChooseFirstLists(size_t count, bool is_ranking_complete) {
+  const std::span<const ScoredList> candidates = ranking_.candidates();
+  count = std::min({count, max_list_count_, candidates.size()});
+  std::span<const ScoredList> lists = candidates.first(count);
+  if (UsesOptimisticRanking()) {
+    InterleaveOptimisticLists(candidates, count, interleaved_lists_);
+    lists = interleaved_lists_;
+  }
+  SetLists(lists, count == candidates.size() && is_ranking_complete);
 }
 
 void ListPlanner::SetLists(std::span<const ScoredList> lists, bool is_exhaustive) {

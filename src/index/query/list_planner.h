@@ -58,6 +58,8 @@ class ListPlanner {
   bool is_exhaustive() const { return is_exhaustive_; }
   // Whether calibration has seen no query like this one.
   bool IsUnsampled() const { return sample_coverage_ == SampleCoverage::kNone; }
+  // See FindShortfallStrictness; 0 outside the regions.
+  uint32_t GetShortfallStrictness() const { return shortfall_strictness_.value_or(0); }
   // Whether the query has no filter, and the model cannot predict its list count. That count is
   // then a power of 2, which further plans should double.
   bool doubles_lists() const { return doubles_lists_; }
@@ -81,6 +83,9 @@ class ListPlanner {
   size_t PredictCorrectedListCount() const;
   void ChooseFilteredLists(bool is_ranking_sufficient);
   void ChoosePreciseLists();
+  // See optimistic_ranking.h.
+  bool UsesOptimisticRanking() const { return doubles_lists_ && IsUnsampled(); }
+  void ChooseFirstLists(size_t count, bool is_ranking_complete);
   void SetLists(std::span<const ScoredList> lists, bool is_exhaustive);
 
   const RoutingData* routing_ = nullptr;
@@ -95,6 +100,7 @@ class ListPlanner {
   float anchor_distance_ = 0;
   // See PooledQueryModel.
   double log_pooling_factor_ = 0;
+  std::optional<uint32_t> shortfall_strictness_;
   // Set by the first ranking, which is never of value lists.
   std::optional<SampleCoverage> sample_coverage_;
   bool doubles_lists_ = false;
@@ -105,6 +111,9 @@ class ListPlanner {
   ListRanking ranking_;
   FilteredRanking filtered_ranking_;
   bool is_ranking_ = false;
+  // The limit of `ranking_` without the candidates that only an optimistic ranking needs.
+  size_t max_list_count_ = 0;
+  std::vector<ScoredList> interleaved_lists_;
   std::span<const ScoredList> lists_;
   bool is_exhaustive_ = false;
 };

@@ -43,6 +43,7 @@ size_t GetCalibratedRemovedCount(const RoutingData& routing, const QuerySpec& qu
 ListTier ChooseListTier(const RoutingData& routing, const QuerySpec& query, double depth_ratio) {
   if (routing.precise_codec == nullptr) return ListTier::kCompact;
   const pb::ProbeModel& model = routing.probe_model->proto();
+  if (query.filter == nullptr && query.k <= model.max_unproven_k()) return ListTier::kPrecise;
   const bool is_precise =
       model.has_tier_limits() && query.filter == nullptr
           ? query.k < model.tier_limits().min_compact_k() || depth_ratio > kMaxCalibratedDepthRatio
@@ -51,7 +52,8 @@ ListTier ChooseListTier(const RoutingData& routing, const QuerySpec& query, doub
 }
 
 bool AreFilteredCodesCalibrated(const pb::ProbeModel& model, size_t k) {
-  return k >= std::max(model.tier_limits().min_compact_k(), model.tier_limits().min_filtered_k());
+  return k > model.max_unproven_k() &&
+         k >= std::max(model.tier_limits().min_compact_k(), model.tier_limits().min_filtered_k());
 }
 
 }  // namespace flashvec

@@ -170,7 +170,7 @@ MissRates EstimateMissRates(const MissEstimateInputs& inputs) {
   }
   rates.misranked_codes /= 1 + inputs.code_error_count / std::sqrt(GetWindowRadius(inputs.k));
   if (inputs.checks_codes) rates.misranked_codes += inputs.added_miss_rate;
-  return rates;
+  return {inputs.miss_factor * rates.unread_lists, inputs.miss_factor * rates.misranked_codes};
 }
 
 double EstimateCrossingProbability(double gap, double error) {

@@ -46,6 +46,8 @@ struct MissEstimateInputs {
   bool uses_precise_lists = false;
   // The misses of the codes that only the whole request shows.
   double added_miss_rate = 0;
+  // Multiplies both rates, where audits have shown that they are too low.
+  double miss_factor = 1;
 };
 
 // Expected shares of the k nearest eligible rows.

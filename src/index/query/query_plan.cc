@@ -36,6 +36,9 @@ constexpr size_t kMinSpareExcludedCount = 4096;
 constexpr double kMissRateMargin = 4;
 constexpr double kInformedErrorCount = 3;
 
+// The margin of a filter's budget covers this result of EstimateDepthBeforeUpdates.
+constexpr double kToleratedUpdateDepthRatio = 1.1;
+
 constexpr double kMinListGrowth = 2;
 constexpr double kMaxListGrowth = 8;
 constexpr double kChangedRegionListGrowth = 4;
@@ -394,7 +397,7 @@ bool QueryPlan::PlanNextBatch(ListDemand& demand) {
       GrowLists(kMinListGrowth, demand);
     }
   } else {
-    if (!PlanForMisses(sample, demand)) return false;
+    if (!PlanForMisses(sample, demand)) return PlanForLostMatches(demand);
     // Further lists often show a displacement, which would otherwise take a third batch.
     lacks_measurements = query_.filter != nullptr && !state_.measures_scans;
   }
@@ -517,6 +520,7 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   inputs.checks_codes = state_.checks == Checks::kListsAndCodes;
   inputs.uses_precise_lists = demand.uses_precise_lists;
   inputs.added_miss_rate = state_.added_miss_rate;
+  inputs.miss_factor = 1U << 2 * planner_.GetShortfallStrictness();
   const MissRates rates = EstimateMissRates(inputs);
   if (rates.GetTotal() <= max_rate) {
     const bool has_too_few_lists = state_.checks != Checks::kNone && !planner_.is_exhaustive() &&
@@ -550,6 +554,21 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   return true;
 }
 
+// The budget of a filter is calibrated without updates. Those that remove matches push the results
+// deeper, and they often remove the popular rows, which have the most copies.
+bool QueryPlan::PlanForLostMatches(ListDemand& demand) {
+  if (state_.checks != Checks::kNone || query_.filter == nullptr || planner_.is_exhaustive() ||
+      state_.has_lists_for_lost_matches) {
+    return false;
+  }
+  const double ratio = EstimateDepthBeforeUpdates(scans_.tasks(), answer_);
+  if (ratio <= kToleratedUpdateDepthRatio) return false;
+  state_.has_lists_for_lost_matches = true;
+  demand.min_list_count =
+      static_cast<size_t>(std::ceil(std::min(ratio * ratio, kMaxListGrowth) * scans_.CountLists()));
+  return true;
+}
+
 void QueryPlan::GrowLists(double factor, ListDemand& demand) const {
   // The scans may have a few lists that the last ranking lacks, and those of deferred shards.
   const size_t planned_count = planner_.demand().min_list_count;
@@ -562,7 +581,8 @@ void QueryPlan::GrowLists(double factor, ListDemand& demand) const {
 
 bool QueryPlan::NeedsPreciseLists(double depth_ratio) const {
   return CanUsePreciseLists() &&
-         ChooseListTier(routing_, query_, depth_ratio) == ListTier::kPrecise;
+         (planner_.GetShortfallStrictness() > 0 ||
+          ChooseListTier(routing_, query_, depth_ratio) == ListTier::kPrecise);
 }
 
 size_t QueryPlan::CountPreciseLists() const {

@@ -140,6 +140,7 @@ class QueryPlan {
     bool has_fixed_lists = false;
     // See changed_regions.h.
     bool is_near_changed_region = false;
+    bool has_lists_for_lost_matches = false;
     // Whether the lists were chosen for a smaller k, or are not all read or checked.
     bool has_raised_k = false;
     double added_miss_rate = 0;
@@ -178,6 +179,7 @@ class QueryPlan {
   bool PlanForChangedRegion(ListDemand& demand);
   bool PlanForRemovedIds(ListDemand& demand);
   bool PlanForMisses(const MergedResult& sample, ListDemand& demand);
+  bool PlanForLostMatches(ListDemand& demand);
   void GrowLists(double factor, ListDemand& demand) const;
   bool CanUsePreciseLists() const {
     return routing_.precise_codec != nullptr && !planner_.demand().uses_precise_lists;

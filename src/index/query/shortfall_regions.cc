@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "index/kernels/dense_kernels.h"
+#include "index/kernels/kmeans.h"
 
 namespace flashvec {
 namespace {
@@ -20,56 +21,86 @@ std::vector<float> GetQueryPoint(Metric metric, std::span<const float> query) {
   return point;
 }
 
-// A center of another dimension, such as an empty one, excludes no query.
 bool ContainsPoint(const pb::ShortfallRegion& region, std::span<const float> point) {
-  return std::cmp_not_equal(region.center_size(), point.size()) ||
-         ComputeSquaredDistance(region.center(), point) <= region.squared_radius();
+  for (std::span<const float> centers = region.centers(); centers.size() >= point.size();
+       centers = centers.subspan(point.size())) {
+    if (ComputeSquaredDistance(centers.first(point.size()), point) <= region.squared_radius()) {
+      return true;
+    }
+  }
+  return region.centers().empty();
+}
+
+// The same as FindShortfallStrictness, for the least strict of `queries`, or else of all queries.
+std::optional<uint32_t> FindMinStrictness(const pb::ProbeModel& model, Metric metric,
+                                          MatrixView queries) {
+  std::optional<uint32_t> strictness;
+  if (queries.row_count() == 0) {
+    for (const pb::ShortfallRegion& region : model.shortfall_regions()) {
+      if (region.centers().empty()) strictness = region.strictness();
+    }
+  }
+  for (size_t row = 0; row < queries.row_count(); ++row) {
+    const auto row_strictness = FindShortfallStrictness(model, metric, queries.row(row));
+    if (row == 0 || row_strictness < strictness) strictness = row_strictness;
+  }
+  return strictness;
 }
 
 }  // namespace
 
-pb::ShortfallRegion CreateShortfallRegion(Metric metric, MatrixView queries) {
+std::optional<pb::ShortfallRegion> CreateShortfallRegion(const pb::ProbeModel& model, Metric metric,
+                                                         MatrixView queries, RegionShape shape) {
   pb::ShortfallRegion region;
+  if (const auto strictness = FindMinStrictness(model, metric, queries)) {
+    if (*strictness >= kMaxShortfallStrictness) return std::nullopt;
+    region.set_strictness(*strictness + 1);
+  }
   if (queries.row_count() == 0) return region;
   Matrix points(0, queries.dimension());
-  std::vector<double> sums(queries.dimension());
   for (size_t row = 0; row < queries.row_count(); ++row) {
     points.AppendRow(GetQueryPoint(metric, queries.row(row)));
-    for (size_t i = 0; i < sums.size(); ++i) sums[i] += points.row(row)[i];
   }
-  for (const double sum : sums) {
-    region.add_center(static_cast<float>(sum / static_cast<double>(points.row_count())));
+  if (shape == RegionShape::kPoints) {
+    for (size_t row = 0; row < points.row_count(); ++row) {
+      const std::span<const float> point = points.row(row);
+      if (row > 0 && ContainsPoint(region, point)) continue;
+      region.mutable_centers()->Add(point.begin(), point.end());
+    }
+    return region;
   }
+  std::vector<float> center(points.dimension());
+  ComputeMean(points, center);
+  region.mutable_centers()->Assign(center.begin(), center.end());
   for (size_t row = 0; row < points.row_count(); ++row) {
     region.set_squared_radius(
         std::max(region.squared_radius(),
-                 kSquaredRadiusFactor * ComputeSquaredDistance(region.center(), points.row(row))));
+                 kSquaredRadiusFactor * ComputeSquaredDistance(center, points.row(row))));
   }
   return region;
 }
 
-bool IsInShortfallRegion(const pb::ProbeModel& model, Metric metric, std::span<const float> query) {
-  if (model.shortfall_regions().empty()) return false;
+std::optional<uint32_t> FindShortfallStrictness(const pb::ProbeModel& model, Metric metric,
+                                                std::span<const float> query) {
+  if (model.shortfall_regions().empty()) return std::nullopt;
   const std::vector<float> point = GetQueryPoint(metric, query);
-  return std::ranges::any_of(model.shortfall_regions(), [&](const pb::ShortfallRegion& region) {
-    return ContainsPoint(region, point);
-  });
-}
-
-bool AreInShortfallRegions(const pb::ProbeModel& model, Metric metric, MatrixView queries) {
-  if (queries.row_count() == 0) {
-    return std::ranges::count(model.shortfall_regions(), 0, &pb::ShortfallRegion::center_size) > 0;
+  std::optional<uint32_t> strictness;
+  for (const pb::ShortfallRegion& region : model.shortfall_regions()) {
+    if (region.strictness() > strictness && ContainsPoint(region, point)) {
+      strictness = std::min(region.strictness(), kMaxShortfallStrictness);
+    }
   }
-  for (size_t row = 0; row < queries.row_count(); ++row) {
-    if (!IsInShortfallRegion(model, metric, queries.row(row))) return false;
-  }
-  return true;
+  return strictness;
 }
 
 void AddShortfallRegion(pb::ShortfallRegion region, pb::ProbeModel& model) {
-  if (model.shortfall_regions_size() >= kMaxRegionCount) region.Clear();
-  if (region.center().empty()) model.clear_shortfall_regions();
-  *model.add_shortfall_regions() = std::move(region);
+  auto& regions = *model.mutable_shortfall_regions();
+  if (regions.size() >= kMaxRegionCount) {
+    region.Clear();
+    region.set_strictness(FindMinStrictness(model, kL2, MatrixView()).value_or(0));
+    regions.Clear();
+  }
+  *regions.Add() = std::move(region);
 }
 
 }  // namespace flashvec

@@ -3,6 +3,8 @@
 // misses, so it reaches the target or is refused. See docs/internals/calibration.md.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <span>
 
 #include "flashvec/internal/probe_model.pb.h"
@@ -11,15 +13,27 @@
 
 namespace flashvec {
 
-// Returns a ball around the canonical `queries`, with a margin for similar ones. Without a query,
-// the region has all queries.
-pb::ShortfallRegion CreateShortfallRegion(Metric metric, MatrixView queries);
+// Each step of strictness doubles a query's first lists, and quadruples its estimated misses. From
+// the first, it reads the precise lists.
+inline constexpr uint32_t kMaxShortfallStrictness = 8;
 
-// Results are identical on every CPU.
-bool IsInShortfallRegion(const pb::ProbeModel& model, Metric metric, std::span<const float> query);
+enum class RegionShape {
+  // Around all of the queries, with a margin for similar ones.
+  kBall,
+  // Only the queries themselves, which may be far apart.
+  kPoints,
+};
 
-// Whether the regions of `model` have all that CreateShortfallRegion covers for `queries`.
-bool AreInShortfallRegions(const pb::ProbeModel& model, Metric metric, MatrixView queries);
+// Returns the region of the canonical `queries`, or of all queries if there is none. It is one step
+// stricter than the regions of `model` that already have all of them. Returns nullopt beyond
+// kMaxShortfallStrictness.
+std::optional<pb::ShortfallRegion> CreateShortfallRegion(const pb::ProbeModel& model, Metric metric,
+                                                         MatrixView queries, RegionShape shape);
+
+// Returns the highest strictness of the regions that have `query`, or nullopt if none does. Results
+// are identical on every CPU.
+std::optional<uint32_t> FindShortfallStrictness(const pb::ProbeModel& model, Metric metric,
+                                                std::span<const float> query);
 
 // Every query tests every region, so beyond 64 of them, one region of all queries replaces them.
 void AddShortfallRegion(pb::ShortfallRegion region, pb::ProbeModel& model);

@@ -38,6 +38,7 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
   *answer.mutable_ids() = response.ids();
   answer.set_list_count(response.cost().lists_scanned());
   answer.set_is_near_denied_ids(is_near_denied_ids);
+  answer.set_is_below_target(response.is_below_target());
   answer.set_denylist_revision(denylist_revision_);
   answer.set_revision(response.revision());
   if (merged != nullptr) *answer.mutable_merged() = *merged;

@@ -82,6 +82,7 @@ void RecordAuditedAnswer(const Query& query, const RequestPlan& plan,
     if (query.filter != nullptr) *request.mutable_filter() = query.request.filter();
     v1::SearchResponse response;
     query.pinned.DescribeAnswer(response);
+    response.set_is_below_target(query.response.is_below_target());
     const std::vector<uint64_t>& ids = vector_plan.answer().ids;
     response.mutable_ids()->Assign(ids.begin(), ids.end());
     response.mutable_cost()->set_lists_scanned(vector_plan.scanned_list_count());
