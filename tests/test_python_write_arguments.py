@@ -145,3 +145,24 @@ def test_encoding_needs_no_python_call_for_each_row(create_attributes):
     columns = {"a": [1, None] * 5000, "b": ["us", None] * 5000, "c": [True, None] * 5000}
     attributes = create_attributes(columns)
     assert count_calls(encode_upsert, range(10_000), np.ones((10_000, 4)), attributes) < 1000
+
+
+def test_polars_column_of_fixed_size_lists_is_a_list_attribute():
+    lists = [[1, 2], None, [3, LARGE]]
+
+    class Series:
+        """Has the methods of a Polars series, which is no dependency of the tests."""
+
+        dtype = type("Array", (), {})()
+
+        def __array__(self):
+            return np.array([row or [np.nan] * 2 for row in lists])
+
+        def to_list(self):
+            return lists
+
+    (message,) = WriteRequest.FromString(
+        encode_upsert(attributes={"a": Series()}).request
+    ).attributes
+    assert message.list_sizes == [2, 0, 2]
+    assert message.int_values == [1, 2, 3, LARGE]

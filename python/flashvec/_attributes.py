@@ -41,6 +41,9 @@ Attributes = Mapping[str, Iterable[Any]] | Table
 def _read_values(name: str, values: Any) -> Array:
     if isinstance(values, np.ma.MaskedArray):
         values = values.tolist()
+    elif type(getattr(values, "dtype", None)).__name__ == "Array":
+        # NumPy converts a Polars column of fixed-size lists to a matrix.
+        values = values.to_list()
     if hasattr(values, "__array__") and (array := convert_to_array(values)).ndim == 1:
         # NumPy converts integers beside a null to float64, which rounds the large ones.
         is_rounded = array.dtype == np.float64 and (np.abs(array) > _MAX_EXACT_FLOAT).any()
