@@ -104,6 +104,32 @@ def test_upsert_stops_when_the_default_tag_changes(cluster, tmp_path):
     assert upsert.returncode == 0 or "another model tag" in errors
 
 
+def test_upsert_stops_when_its_tag_starts_another_build(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1, settings={"controller.auto_compaction": False})
+    path = write_table(tmp_path / "items.parquet", id=IDS, old=list(VECTORS), new=list(-VECTORS))
+    cluster.build("items", path, model_tag="v1", embedding_column="old", **OPTIONS)
+    cluster.connect().delete("items", [0], timeout=60)
+    cluster.pause("worker0")
+    options = {"model_tag": "v2", "detach": True, **OPTIONS}
+    version = cluster.build("items", path, embedding_column="old", **options)["version"]
+    vectors = pa.FixedSizeListArray.from_arrays(np.ones(4 * 300_000, np.float32), 4)
+    changes_path = write_table(tmp_path / "a.parquet", id=np.arange(len(vectors)), old=vectors)
+    upsert = cluster.spawn(
+        "upsert", "items", input=changes_path, model_tag="v2", timeout_ms=120_000
+    )
+    assert upsert.stderr.readline().startswith("Wrote")
+    upsert.send_signal(signal.SIGSTOP)
+    # On a loaded machine, the command may have sent all of its calls before the signal.
+    cluster.run("cancel", "items", version)
+    has_unsent_rows = cluster.connect().get_revision("items") < 20
+    cluster.build("items", path, embedding_column="new", **options)
+    # This returns once the node has the index's record.
+    cluster.run("deny", "items", 1)
+    upsert.send_signal(signal.SIGCONT)
+    assert "another model tag" in upsert.communicate()[1] or not has_unsent_rows
+    cluster.resume("worker0")
+
+
 def test_masked_component_is_refused(cluster, tmp_path):
     path = write_table(tmp_path / "items.parquet", id=IDS, embedding=list(VECTORS))
     cluster.build("masked", path, **OPTIONS)

@@ -20,7 +20,6 @@
 #include "util/hash.h"
 #include "util/request_id.h"
 #include "util/status_macros.h"
-#include "writelog/write_validation.h"
 
 namespace flashvec {
 namespace {
@@ -309,9 +308,7 @@ absl::StatusOr<CommandResult> WriteFiles(const ClusterConnection& cluster, pb::W
   }
   const WriteOperation operation =
       kind == pb::WRITE_KIND_UPDATE ? WriteOperation::kUpdate : WriteOperation::kUpsert;
-  // The space of a tag that is not served is known only when its build has finished.
-  const uint64_t space_fingerprint =
-      schema.is_tag_pending() ? 0 : GetSpaceFingerprint(GetWriteSchema(schema.manifest()));
+  const uint64_t space_fingerprint = schema.space_fingerprint();
   RETURN_IF_ERROR(ValidateWriteInput(kind, std::move(schema), input));
   ASSIGN_OR_RETURN(CommandResult result,
                    WriteRows(cluster, operation, arguments,

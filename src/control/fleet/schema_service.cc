@@ -15,6 +15,7 @@
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "writelog/pending_schemas.h"
+#include "writelog/write_validation.h"
 
 namespace flashvec {
 namespace {
@@ -155,6 +156,8 @@ class SchemaService final : public pb::SchemaService::Service {
     if (pending != pending_schemas.end()) {
       *schema.mutable_pending() = SummarizeSchema(pending->second);
     }
+    schema.set_space_fingerprint(
+        GetSpaceFingerprint(schema.is_tag_pending() ? pending->second : GetWriteSchema(manifest)));
     if (!schema.is_tag_pending()) return absl::OkStatus();
     return SetPendingColumns(index, pending->second, *manifest.mutable_source());
   }
@@ -171,7 +174,7 @@ class SchemaService final : public pb::SchemaService::Service {
     return absl::OkStatus();
   }
 
-  // Those of the tag's latest build from files. Another tag may have another model's vectors, and
+  // Those of the export that the upserts reach. Another tag may have another model's vectors, and
   // another key, in the columns of the same table.
   absl::Status SetPendingColumns(const pb::IndexRecord& index, const WriteSchema& pending,
                                  pb::InputSource& source) const {
