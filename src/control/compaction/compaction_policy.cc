@@ -20,15 +20,6 @@ constexpr uint64_t kBudgetDivisor = 3;
 constexpr uint64_t kMaxExpiredRevisionCount = 10'000;
 // A node refuses writes at three quarters of what one delta can hold, whatever its budget.
 constexpr uint64_t kMaxVersionBytes = RecordArena::kMaxBytes / 4;
-// Leaves a compaction the time in which as many rows change as have started it.
-constexpr uint64_t kUpsertLimitFactor = 2;
-
-// The number of changed rows at which the compaction of `candidate` is due.
-double GetChangedRowThreshold(const CompactionOptions& options,
-                              const CompactionCandidate& candidate) {
-  return std::max(static_cast<double>(options.min_changed_row_count),
-                  options.max_changed_share * static_cast<double>(candidate.vector_count));
-}
 
 void AddIfIdle(const Candidates& candidates, const VersionKey& key,
                std::vector<VersionKey>& selected) {
@@ -75,7 +66,7 @@ std::vector<VersionKey> SelectCompactions(const CompactionOptions& options,
       const auto candidate = candidates.find({writes.index(), writes.version()});
       if (candidate == candidates.end()) continue;
       const bool has_many_changes = static_cast<double>(writes.changed_row_count()) >=
-                                    GetChangedRowThreshold(options, candidate->second);
+                                    options.GetChangedRowThreshold(candidate->second.vector_count);
       if ((has_many_changes && !candidate->second.is_canary) ||
           writes.memory_bytes() >= kMaxVersionBytes) {
         AddIfIdle(candidates, candidate->first, selected);
@@ -112,9 +103,7 @@ CompactionState DescribeCompactions(const CompactionOptions& options, const Cand
     for (const v1::VersionWriteStats& writes : node.version_writes()) {
       const auto candidate = candidates.find({writes.index(), writes.version()});
       if (candidate == candidates.end() || !candidate->second.is_serving) continue;
-      const double max_row_count =
-          std::max(static_cast<double>(options.min_upsert_limit_row_count),
-                   kUpsertLimitFactor * GetChangedRowThreshold(options, candidate->second));
+      const double max_row_count = options.GetUpsertLimit(candidate->second.vector_count);
       // Each of those rows also counts as changed.
       if (static_cast<double>(writes.written_row_count()) < max_row_count) continue;
       state.upsert_refusals[{writes.index(), candidate->second.model_tag}] = absl::StrFormat(

@@ -323,7 +323,9 @@ TEST_F(PlacementTest, ARingOfTwoReplicasSpansZonesAndRegainsThemAfterTheLossOfOn
           node.is_leaving = node.is_lost = is_lost;
         }
         BalanceUntilStable(shards);
-        EXPECT_EQ(GetMinZoneCount(shards), is_lost && zone_count == 2 ? 1 : 2);
+        // A lost node keeps its replica unless two other nodes can hold the shard.
+        const bool moves_to_one_zone = is_lost && zone_count == 2 && node_count >= 4;
+        EXPECT_EQ(GetMinZoneCount(shards), moves_to_one_zone ? 1 : 2);
       }
     }
   }
