@@ -10,6 +10,9 @@
 shard has a ready replica. The cells at a revision are the same on every node, so no answer changes. The same case now answers 109 of 200.
 This replaces the rule that nodes without a shard reserve RAM for such rows.
 
+**Second attempt.** A tester of the fix (a model) saw reads fail for about 50 ms at 2 of 5 returns of the shard's node, whose connections were
+still in their backoff. The rows now stay for 2 s longer.
+
 **Rejected.** Placing rows by geometry needs routing of each upsert on every node, gives up the even use of RAM, and needs a calibrated rule for the
 shards that a query may skip. Skipping the lost shard would change answers.
 

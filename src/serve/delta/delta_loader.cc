@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
 #include <absl/strings/str_format.h>
@@ -41,6 +42,7 @@ DeltaLoader::DeltaLoader(LogFollower* log, uint64_t memory_limit_bytes,
         ReleaseMemory();
         const std::lock_guard lock(mutex_);
         EnforceBudget();
+        if (HasTakeoverEnded()) on_change_();
       }) {
   if (log_ != nullptr) log_->SetMemoryBudget(this);
 }
@@ -98,10 +100,7 @@ void DeltaLoader::UpdateEntry(const DeltaAssignment& assignment, Entry& entry) {
   DeltaAssignment missing = assignment;
   bool misses_local_shard = true;
   if (entry.active != nullptr) {
-    std::vector<uint32_t> retained_shards;
-    std::ranges::set_union(assignment.local_shards, assignment.unready_shards,
-                           std::back_inserter(retained_shards));
-    entry.active->RetainShards(retained_shards);
+    entry.active->RetainShards(UpdateTakeovers(assignment, entry));
     missing.local_shards = ListMissingShards(assignment.local_shards, *entry.active);
     misses_local_shard = !missing.local_shards.empty();
     if (!misses_local_shard) {
@@ -141,6 +140,32 @@ void DeltaLoader::UpdateEntry(const DeltaAssignment& assignment, Entry& entry) {
     entry.pending_row_share = 0;
     if (!assignment.unavailable_shards.empty()) on_change_();
   }
+}
+
+std::vector<uint32_t> DeltaLoader::UpdateTakeovers(const DeltaAssignment& assignment,
+                                                   Entry& entry) {
+  const TimePoint now = Clock::now();
+  for (const uint32_t shard : assignment.unavailable_shards) {
+    entry.takeover_end_times[shard] = TimePoint::max();
+  }
+  for (auto& [shard, end_time] : entry.takeover_end_times) {
+    end_time = std::ranges::binary_search(assignment.unready_shards, shard)
+                   ? TimePoint::max()
+                   : std::min(end_time, now + kTakeoverGracePeriod);
+  }
+  std::erase_if(entry.takeover_end_times, [&](const auto& shard) { return shard.second <= now; });
+  std::vector<uint32_t> shards;
+  std::ranges::set_union(assignment.local_shards, std::views::keys(entry.takeover_end_times),
+                         std::back_inserter(shards));
+  return shards;
+}
+
+bool DeltaLoader::HasTakeoverEnded() const {
+  const auto has_ended = [now = Clock::now()](const auto& shard) { return shard.second <= now; };
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    return entry.second.active != nullptr &&
+           std::ranges::any_of(entry.second.takeover_end_times, has_ended);
+  });
 }
 
 void DeltaLoader::RetireFollower(std::shared_ptr<DeltaFollower>& follower) {

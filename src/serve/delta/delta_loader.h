@@ -35,6 +35,9 @@ class DeltaLoader final : public WriteMemoryBudget {
  public:
   // For how long a version that does not fit waits for a compaction to free RAM, before it fails.
   static constexpr Duration kMemoryTimeout = std::chrono::seconds(15);
+  // For how long the rows of another node's shard stay after it has become ready, because the
+  // connections to that node may still be waiting for their next attempt.
+  static constexpr Duration kTakeoverGracePeriod = std::chrono::seconds(2);
 
   // `log` may be null while nothing is assigned. It must outlive the loader, and the loader its
   // followers. `on_change` must not block, and is called when AssignDeltas would return something
@@ -65,6 +68,8 @@ class DeltaLoader final : public WriteMemoryBudget {
     // without it.
     double pending_row_share = 0;
     std::set<uint64_t> versions;
+    // By shard that has been unavailable: until when `active` keeps its rows.
+    std::map<uint32_t, TimePoint> takeover_end_times;
     // Queries fail until `pending` has caught up, so it is not stopped for lack of RAM.
     bool is_required = false;
     // If not 0, `pending` was stopped at this size, and starts again once more than that is free.
@@ -87,6 +92,9 @@ class DeltaLoader final : public WriteMemoryBudget {
 
   // These require `mutex_`.
   void UpdateEntry(const DeltaAssignment& assignment, Entry& entry);
+  // Returns the shards whose rows `entry.active` keeps, in ascending order.
+  static std::vector<uint32_t> UpdateTakeovers(const DeltaAssignment& assignment, Entry& entry);
+  bool HasTakeoverEnded() const;
   void RetireFollower(std::shared_ptr<DeltaFollower>& follower);
   // Returns the active follower of the tag that has the most writes after `base_revision`, or null.
   const DeltaFollower* FindLargestDelta(const std::string& index, const std::string& model_tag,

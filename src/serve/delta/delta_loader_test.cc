@@ -228,7 +228,8 @@ TEST_F(ShardMoveTest, AShardThatDoesNotFitWaitsUnlessItLacksAReplica) {
 
 TEST_F(ShardMoveTest, HoldsTheRowsOfAnUnavailableShardUntilItHasAReadyReplica) {
   FakeLog log;
-  DeltaLoader loader(&log, 1000 * kBudgetBytes, [] {});
+  std::atomic<bool> has_changed = false;
+  DeltaLoader loader(&log, 1000 * kBudgetBytes, [&] { has_changed = true; });
   const auto follower = LoadShards(loader, log, {0});
   DeltaAssignment assignment{
       .manifest = &manifest_, .codec = &codec_, .local_shards = {0}, .unready_shards = {1}};
@@ -245,8 +246,13 @@ TEST_F(ShardMoveTest, HoldsTheRowsOfAnUnavailableShardUntilItHasAReadyReplica) {
   EXPECT_THAT(follower->local_shards(), testing::ElementsAre(0, 1));
 
   assignment.unready_shards.clear();
+  has_changed = false;
   loader.AssignDeltas({&assignment, 1});
-  EXPECT_THAT(follower->local_shards(), testing::ElementsAre(0));
+  EXPECT_THAT(follower->local_shards(), testing::ElementsAre(0, 1));
+  EXPECT_TRUE(WaitUntil([&] {
+    if (has_changed.exchange(false)) loader.AssignDeltas({&assignment, 1});
+    return follower->local_shards() == std::vector<uint32_t>{0};
+  }));
 }
 
 TEST_F(ShardMoveTest, TheRowsOfAnUnavailableShardStayWithinTheBudget) {
