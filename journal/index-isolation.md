@@ -36,7 +36,8 @@ list of indexes. With one index, no query is light, and the queue behaves as bef
 
 These bypass the queue, and were refused alike for all indexes. They now count toward the same usage, and their refusals mark an overload. While a light
 index is protected, the scans of the others pass the credit of the thread's admission queue, as new queries do, which keeps that queue short.
-Ordering the light scans first was not built, because they could not overtake the reads that have started.
+Ordering the light scans first was not built, because they could not overtake the reads that have started. In the simulation of
+`NodeQueueTest`, beside twice the capacity, the light index went from 300 refusals of 300 scans to none. No cluster was measured.
 
 **Open.** Only a node whose drives bind was measured; `NodeQueueTest` simulates one whose
 threads do.

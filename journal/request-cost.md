@@ -71,7 +71,8 @@ the searches and lookups with long timeouts came and went between runs. Two kind
 - Beside an upsert at the size limit, 0.11% to 0.40% missed in four runs, although the serving thread has no long slice. The cause was not traced.
 - A query of 20 ms with a timeout of 20 ms keeps the thread busy at the same priority and with an earlier deadline. Two runs had 0.43% and 0.44%.
 
-A sharded cluster was not measured. Its coordinator parses each response of up to 16 MiB in one step.
+On two nodes with a shard each, only the slices were measured: up to 7 ms for 32 vectors, 9 ms for an answer of 15 MiB, and 17 ms for candidates with
+4 KB each. A message of up to 16 MiB is still serialized and parsed in one step.
 
 A plain query at k = 100 took 96 to 126 µs of the node's CPU time in three runs, against 103 to 110 in four alternating ones before. An earlier
 series had 126 to 136 against 116 to 131, and at k = 2,000 it had 327 to 367 against 328 to 339. These runs cannot exclude a cost of a few percent.
