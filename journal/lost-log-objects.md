@@ -12,6 +12,7 @@ Options without a figure were rejected by reasoning and not built.
 | --- | --- | --- | --- |
 | Write the head to etcd before each acknowledgement | Nothing | An etcd commit in every write. By arithmetic, 300 indexes at 20 commits a second add 5 GB to an hour of etcd's history | Rejected |
 | A second object in the store | A restore of the whole store | Twice the uploads | Rejected |
+| The acknowledging node saves the revision in its state directory | A loss if another node takes a write before that one returns | An `fdatasync` in every write | Rejected |
 | Jump the revisions in every term | Every loss, although nothing is reused | Revisions change without writes | Rejected |
 | One etcd key for each index, twice a second | 0.5 s | About 1 GB in three hours for 300 active indexes | Rejected |
 | One etcd key for all, twice a second, at most 8 KiB/s | 0.5 s up to 250 logs, 2 s at 1,000 | At most 90 MB in three hours | Adopted |

@@ -36,6 +36,9 @@ leaves its output until the record expires or the leader changes.
 No rule protects a copy completely. A new leader, an expiring version or a trimming that overlaps the copy deletes objects that are garbage by every
 record in the store at that moment. The backup itself is intact, and `adopt-store` names what is missing.
 
+Two suspected gaps did not reproduce, in two runs each: a restore after the leader was killed as soon as `drop` returned, and a backup that five
+copies had accumulated in one directory. A drop that never reached the store still looks like a store that lags.
+
 ## Resolution
 
 Emptying etcd and the state directories would make the backup the newest catalog, but loses the denials since the backup.

@@ -176,8 +176,8 @@ def test_upsert_that_a_loading_version_cannot_hold_is_refused(start_cluster, cha
     assert_vectors(client, "items", [9], embed(model, [7]))
 
 
-def test_rollback_counts_the_upserts_that_reached_a_standby_of_another_model(cluster):
-    # Like those of release 0.5.0, the versions of concurrent first builds have one space id.
+def publish_two_spaces_with_one_id(cluster):
+    """Like those of release 0.5.0, the versions of concurrent first builds have one space id."""
     cluster.kill("worker0")
     try:
         for model in (1, 2):
@@ -190,6 +190,10 @@ def test_rollback_counts_the_upserts_that_reached_a_standby_of_another_model(clu
     for version in (1, 2):
         cluster.run("attach", "mixed", version)
         cluster.run("publish", "mixed", version, allow_space_change=True)
+
+
+def test_rollback_counts_the_upserts_that_reached_a_standby_of_another_model(cluster):
+    publish_two_spaces_with_one_id(cluster)
     cluster.connect().upsert("mixed", [7, 8], embed(2, [7, 8], edition=1), timeout=60)
     assert "lacks 2 rows, such as id 7," in cluster.run_failing("rollback", "mixed")
 

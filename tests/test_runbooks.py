@@ -23,6 +23,7 @@ from harness.runbook import (
     restart_processes,
     run_runbook_commands,
 )
+from test_incompatible_writes import publish_two_spaces_with_one_id
 from test_model_changes import IDS, embed
 
 COPY_COMMANDS, ADOPTION_COMMANDS = list_runbook_commands("Restoring a backup")
@@ -182,6 +183,13 @@ def test_adoption_does_not_publish_a_version_of_another_space(start_cluster):
     build_export(cluster, "items", IDS, embed(2, IDS), allow_space_change=True)
     assert "only running nodes can serve" in restore_and_adopt_backup(cluster)
     assert cluster.get_versions_by_state("items")["serving"]["version"] == 2
+
+
+def test_adoption_does_not_publish_a_version_from_before_an_uncompared_publication(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, settings=SETTINGS)
+    publish_two_spaces_with_one_id(cluster)
+    back_up_store(cluster, ignore=shutil.ignore_patterns("2-*"))
+    assert "only running nodes can serve" in restore_and_adopt_backup(cluster)
 
 
 @pytest.mark.parametrize("later_command", ["rebuild", "build"])

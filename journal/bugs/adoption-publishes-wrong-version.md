@@ -12,6 +12,7 @@ the backup's served version.
 
 **Cost.** Without such a version, only running nodes serve the index until an operator builds or publishes one.
 
-**Limits.** Two spaces that release 0.5.0 built have one id, and the lost version cannot be compared.
+**Limits.** Two spaces that release 0.5.0 built have one id, and the lost version cannot be compared. A version is therefore also skipped if a later export was
+published without a comparison. That misses a change whose versions have all expired since.
 
-**Tests.** `test_adoption_does_not_publish_a_version_of_another_space` and `test_adoption_does_not_undo_a_rollback`.
+**Tests.** `test_adoption_does_not_publish_a_version_of_another_space` and the two tests after it.

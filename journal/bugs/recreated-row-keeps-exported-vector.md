@@ -16,4 +16,7 @@ The first build of a tag or space still keeps the export's row. A new tag's publ
 
 **Cost.** One read of the id index for each such row, in builds without `--as-of-revision`.
 
+**Limits.** If the served version lacks such a row, so does every build without `--as-of-revision`, even from an export that has its new vector. The export
+cannot show whether it precedes the delete. An upsert for the tag, or a build with the revision, restores the row.
+
 **Test.** `test_build_keeps_a_row_that_another_tag_has_created_again_only_if_its_tag_serves_it`.

@@ -114,6 +114,20 @@ void UnloadLostVersions(const std::string& model_tag, const std::set<uint64_t>& 
   }
 }
 
+// Whether an export after that of `earlier`, up to that of `later`, was published without a
+// comparison. The space id 0 does not show that change in the versions of release 0.5.0.
+bool MayHaveChangedSpace(const pb::IndexRecord& index, const pb::VersionRecord& earlier,
+                         const pb::VersionRecord& later) {
+  return later.space_id() == 0 &&
+         std::any_of(index.versions().begin(), index.versions().end(), [&](const auto& entry) {
+           const pb::VersionRecord& record = entry.second;
+           return SharesUpserts(record, later) && record.same_space_build_version() == 0 &&
+                  record.was_publication_requested() && !record.has_refusal() &&
+                  GetInputVersion(record) > GetInputVersion(earlier) &&
+                  GetInputVersion(record) <= GetInputVersion(later);
+         });
+}
+
 // Returns the intact version that is closest to the lost served version of `model_tag`, or 0: one
 // with its export, with that of the standby, or the one that `stored` serves.
 uint64_t FindReplacement(const pb::IndexRecord& stored, const std::string& model_tag,
@@ -126,6 +140,7 @@ uint64_t FindReplacement(const pb::IndexRecord& stored, const std::string& model
     // The operator has returned from a later export to that of the lost version.
     return record.summary().base_revision() < index.trimmed_revision() ||
            GetInputVersion(record) > GetInputVersion(lost) || !SharesUpserts(record, lost) ||
+           MayHaveChangedSpace(index, record, lost) ||
            record.summary().metric() != lost.summary().metric();
   });
   if (const uint64_t version = FindEquivalentVersion(index, model_tag, candidates)) return version;
