@@ -40,3 +40,33 @@ An idle thread gets 0.3% of a saturated core, and an unprivileged one cannot rai
 after 0.25 s the calling thread continues with the next row.
 
 The first version of the pacing also counted the deltas that are only reserved for running compactions. With a standby, it then admitted 1,300 to 2,500 upserts/s.
+
+## The whole cycle
+
+```sh
+python -m benchmarks.write_cycle DATASET --directory DIR --row-count 3000000 --goodput 4600 --sample-interval-s 60 \
+  --cluster-arguments "--set controller.min_upsert_limit_rows=300000 --set controller.stored_versions=1"
+```
+
+| Code | Rows | Until | Missed | Upserts/s | Controller, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 46fdf73d | 4M | The disk filled after 230 s | 10% before the kill, and 18% after it | 14,000 | 2,000 |
+| With the pacing | 3M | Stopped after 720 s | 0.29% until the build was published, 7% in the next minute, and 0.6% afterwards | 3,200 | 2,700 |
+| Also [compacting the build first](bugs/build-is-served-beyond-upsert-limit.md) | 3M | The end, after 928 s | 1.06% | 3,234 | 671 |
+
+The goal of 0.1% is missed, and 10 million rows were not run. In the last run, 38% of the misses were in the first 30 s, when the host took 13% of all CPU time and the load generator itself was 25 ms late.
+While the workers were down it took 1.5%, and those 90 s missed 0.02%. The 30 s with the kill and the publication missed 4.1% outside the first 5 s. No control separates the host's share.
+Four nodes at 2.9 ms for each query are 83% busy, so the cost of the waiting rows probably rules out the goal with two of six nodes gone.
+
+The controller's memory was freed segments in about 100 arenas of glibc, each of which kept its own peak. A fixed `M_MMAP_THRESHOLD` returns them.
+
+## The length of the log
+
+`python -m benchmarks.log_length`, in single runs on a busy machine, with 2,000 uncompacted calls. Each entry has the seconds, MB read and peak MiB of the process that does the work.
+
+| Retained calls | `publish` | Node restart | Leader restart | Audit |
+| --- | --- | --- | --- | --- |
+| 20,000 | 1.1, 47, 79 | 0.9, 51, 121 | 0.4, 1.9, 73 | 4.1, 36, 89 |
+| 200,000 | 1.5, 140, 97 | 0.9, 51, 117 | 0.5, 9.2, 87 | 4.0, 36, 87 |
+
+The leader reads the request ids of the last 262,144 calls, and `publish` [compares the export](export-revision-check.md) with a bounded number of older writes. These runs preceded the sampling of further ones.
