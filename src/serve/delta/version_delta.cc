@@ -9,7 +9,7 @@
 
 #include "index/attributes/attribute_tuple.h"
 #include "index/id_index/row_record.h"
-#include "serve/state/idle_priority.h"
+#include "util/idle_thread.h"
 
 namespace flashvec {
 namespace {
