@@ -21,9 +21,10 @@ default tag at the start of the command.
   running build or the highest version, and a second independent test showed that either can have another model than that space.
 - Each call of `upsert` carries a fingerprint of the tag and the embedding space, and a node refuses it for any other. Sending
   the resolved tag would not cover the unnamed tag or a `publish` into another space, and would change the hash of a repeated call.
+  A joined space counts too: at first, the end of a tag's second build of the same model stopped a running command.
 
 An empty `--expected-rows`, as from an unset shell variable, also skipped its check. It is now refused.
 
 **Cost.** A JSON Lines file whose first row lacks the index's column is parsed once more. Nodes of 0.5.0 ignore the fingerprint.
 
-**Tests.** `test_write_columns.py`.
+**Tests.** `test_write_columns.py`, `FingerprintMustBeThatOfTheSpaceOrOfAJoinedOne`.

@@ -226,10 +226,23 @@ uint64_t HashContents(const pb::WriteRecord& record, const v1::WriteRequest& req
   return HashArray(record.vectors(), HashArray(request.ids(), hash));
 }
 
+uint64_t HashSpace(std::string_view model_tag, uint64_t space_id) {
+  return HashBytes(model_tag, space_id) | 1;
+}
+
+// A finished build may have joined its provisional space to a stored one.
+bool ContainsSpace(const WriteSchema& schema, uint64_t fingerprint) {
+  const auto has_fingerprint = [&](uint64_t space_id) {
+    return HashSpace(schema.model_tag, space_id) == fingerprint;
+  };
+  return has_fingerprint(schema.space_id) ||
+         std::ranges::any_of(schema.joined_space_ids, has_fingerprint);
+}
+
 }  // namespace
 
 uint64_t GetSpaceFingerprint(const WriteSchema& schema) {
-  return HashBytes(schema.model_tag, schema.space_id) | 1;
+  return HashSpace(schema.model_tag, schema.space_id);
 }
 
 absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::WriteRequest request,
@@ -250,8 +263,7 @@ absl::StatusOr<pb::AppendRequest> CreateAppendRequest(pb::WriteKind kind, v1::Wr
     RETURN_IF_ERROR(CheckIdType(request, manifest));
     const WriteSchema schema =
         pending.receives_vectors ? *pending.schema : GetWriteSchema(manifest);
-    if (request.space_fingerprint() != 0 &&
-        request.space_fingerprint() != GetSpaceFingerprint(schema)) {
+    if (request.space_fingerprint() != 0 && !ContainsSpace(schema, request.space_fingerprint())) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "since the command started, upserts reach another model tag or embedding space, that of "
           "version %d; check that the input has the vectors of its model",

@@ -61,6 +61,20 @@ class WriteValidationTest : public ::testing::Test {
   v1::WriteRequest request_;
 };
 
+TEST_F(WriteValidationTest, FingerprintMustBeThatOfTheSpaceOrOfAJoinedOne) {
+  manifest_.set_space_id(2);
+  manifest_.add_joined_space_ids(3);
+  const auto convert = [&](const std::string& model_tag, uint64_t space_id) {
+    request_.set_space_fingerprint(
+        GetSpaceFingerprint({.model_tag = model_tag, .space_id = space_id}));
+    return ConvertEdited(nullptr).status();
+  };
+  EXPECT_OK(convert("a", 2));
+  EXPECT_OK(convert("a", 3));
+  EXPECT_TRUE(absl::IsFailedPrecondition(convert("a", 4)));
+  EXPECT_TRUE(absl::IsFailedPrecondition(convert("b", 2)));
+}
+
 TEST_F(WriteValidationTest, AnUpsertReplacesTheWholeRow) {
   const pb::WriteRecord record = ConvertEdited({}).value().record();
   ASSERT_OK(CheckRecord(record));
