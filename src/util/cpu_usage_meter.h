@@ -1,47 +1,38 @@
 #pragma once
 
-#include <algorithm>
-#include <chrono>
+#include <sched.h>
+
 #include <ctime>
-#include <utility>
-#include <vector>
+#include <functional>
+#include <istream>
+#include <span>
 
 #include "util/clock.h"
 
 namespace flashvec {
 
-// The share of some CPUs that some threads have recently used. Not thread-safe.
+// The recent growth of a cumulative time, as a share of the time of the process's CPUs. Not
+// thread-safe.
 class CpuUsageMeter {
  public:
-  // Older usage decays with this time constant.
-  static constexpr double kAveragingSeconds = 0.5;
-
-  CpuUsageMeter(std::vector<clockid_t> cpu_clocks, double cpu_count)
-      : cpu_clocks_(std::move(cpu_clocks)), cpu_count_(cpu_count) {}
+  explicit CpuUsageMeter(std::function<Duration()> read_time);
 
   // Returns a share from 0 to 1.
-  double MeasureShare() {
-    const Duration cpu_time = ReadCpuTime();
-    const TimePoint now = Clock::now();
-    const double cpu_seconds = ToSeconds(cpu_time - std::exchange(cpu_time_, cpu_time));
-    const double seconds = ToSeconds(now - std::exchange(sample_time_, now));
-    share_ =
-        (share_ * kAveragingSeconds + cpu_seconds / cpu_count_) / (kAveragingSeconds + seconds);
-    return share_ = std::clamp(share_, 0.0, 1.0);
-  }
+  double MeasureShare();
 
  private:
-  Duration ReadCpuTime() const {
-    Duration sum{};
-    for (const clockid_t clock : cpu_clocks_) sum += ReadCpuClock(clock);
-    return sum;
-  }
-
-  const std::vector<clockid_t> cpu_clocks_;
+  const std::function<Duration()> read_time_;
   const double cpu_count_;
-  Duration cpu_time_ = ReadCpuTime();
+  Duration time_ = read_time_();
   TimePoint sample_time_ = Clock::now();
   double share_ = 0;
 };
+
+Duration SumCpuClocks(std::span<const clockid_t> clocks);
+
+// For how long the CPUs that the calling thread may use have had no work from any process.
+Duration ReadIdleTime();
+// The same from the text of /proc/stat.
+Duration ParseIdleTime(std::istream& statistics, const cpu_set_t& cpus);
 
 }  // namespace flashvec

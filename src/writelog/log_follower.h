@@ -84,8 +84,9 @@ class LogFollower {
   // running call.
   virtual void SetMemoryBudget(WriteMemoryBudget* budget) = 0;
 
-  // The share of the node's CPUs that queries have recently used. Does not block.
-  virtual double GetQueryCpuShare() const { return 0; }
+  // Whether writes would delay queries, and the CPUs have had time for idle-priority work. Does not
+  // block.
+  virtual bool ShouldApplyAtIdlePriority() const { return false; }
 };
 
 }  // namespace flashvec

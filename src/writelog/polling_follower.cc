@@ -31,6 +31,10 @@ constexpr double kInitialSecondsPerByte = 20e-9;
 // Of one log, and of all logs if only subscriptions that are catching up need the segments.
 constexpr size_t kMaxReceivedBytes = size_t{128} << 20;
 constexpr uint64_t kMaxAppliedRowCount = 10'000;
+// Below the first share of the CPUs, queries find a free one. Below the second, an idle-priority
+// thread could wait for seconds, whichever process uses them.
+constexpr double kMinQueryCpuShare = 0.2;
+constexpr double kMinIdleCpuShare = 0.1;
 constexpr size_t kStoreThreadCount = 16;
 
 uint64_t CountRows(const Segment& segment) {
@@ -148,7 +152,7 @@ PollingFollower::PollingFollower(ObjectStore& store, LogClient& client, std::str
       node_id_(std::move(node_id)),
       read_recorded_head_(std::move(read_recorded_head)),
       reported_thread_count_(GetAvailableCpuCount() / 2),
-      query_usage_(std::move(query_clocks), GetAvailableCpuCount()),
+      query_usage_([clocks = std::move(query_clocks)] { return SumCpuClocks(clocks); }),
       reporter_(client, [this] { return MeasureLoad(); }),
       apply_pool_(std::max<size_t>(GetAvailableCpuCount(), 4)),
       store_pool_(kStoreThreadCount),
@@ -302,7 +306,9 @@ pb::FollowerLoad PollingFollower::MeasureLoad() {
   pb::FollowerLoad load;
   load.set_follower_id(follower_id_);
   load.set_thread_count(reported_thread_count_);
-  load.set_query_cpu_share(query_cpu_share_ = query_usage_.MeasureShare());
+  load.set_query_cpu_share(query_usage_.MeasureShare());
+  should_apply_at_idle_priority_ =
+      load.query_cpu_share() >= kMinQueryCpuShare && idle_usage_.MeasureShare() >= kMinIdleCpuShare;
   const std::lock_guard lock(mutex_);
   for (const auto& [index, log] : logs_) {
     for (const std::shared_ptr<Subscription>& subscription : log.subscriptions) {

@@ -41,7 +41,7 @@ class PollingFollower final : public LogFollower {
   std::unique_ptr<LogSubscription> Subscribe(SubscriptionOptions options) override;
   void SetWriteRefusal(const std::string& index, std::string reason) override;
   void SetMemoryBudget(WriteMemoryBudget* budget) override { reporter_.SetMemoryBudget(budget); }
-  double GetQueryCpuShare() const override { return query_cpu_share_; }
+  bool ShouldApplyAtIdlePriority() const override { return should_apply_at_idle_priority_; }
 
   // Reads the head from the store, and makes sure that all nodes learn of it. Blocks.
   absl::StatusOr<uint64_t> ReadHeadRevision(const std::string& index);
@@ -140,7 +140,8 @@ class PollingFollower final : public LogFollower {
 
   // Used only by MeasureLoad.
   CpuUsageMeter query_usage_;
-  std::atomic<double> query_cpu_share_ = 0;
+  CpuUsageMeter idle_usage_{ReadIdleTime};
+  std::atomic<bool> should_apply_at_idle_priority_ = false;
 
   LoadReporter reporter_;
   // Separate pools, so that a stalled store delays no segment from the leader.

@@ -56,8 +56,8 @@ Duration WriteAccount::Follower::GetQueryPause(const WriteCost& cost,
   Backlog write;
   write.AddCost(cost, index.load, index.load.subscription_count());
   const double busy_ratio = query_cpu_share / (1 - query_cpu_share);
-  return FromSeconds(write.seconds / thread_count *
-                     std::min(kPauseFactor * busy_ratio * busy_ratio, 1 / kMinWriteShare));
+  const double factor = std::min(kPauseFactor * busy_ratio * busy_ratio, 1 / kMinWriteShare);
+  return FromSeconds(std::min(factor * write.seconds / thread_count, kMaxPauseSeconds));
 }
 
 void WriteAccount::AddReport(const pb::FollowerLoad& load, TimePoint now) {

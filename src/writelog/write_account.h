@@ -31,6 +31,8 @@ class WriteAccount {
   static constexpr double kCatchUpWriteShare = 0.25;
   // Writes keep this share of a follower's threads, however many queries it has.
   static constexpr double kMinWriteShare = 0.2;
+  // No write waits longer for queries, however large or slow the previous one was.
+  static constexpr double kMaxPauseSeconds = 2;
 
   void AddReport(const pb::FollowerLoad& load, TimePoint now);
   // Whether a follower that has caught up with `index` has reported recently. Without one, nothing

@@ -80,6 +80,11 @@ TEST_F(WriteAccountPacingTest, SlowsWritesAsQueriesUseMoreCpuButNeverStopsThem) 
   EXPECT_NEAR(CountCalls(1, {{"items", 1}})["items"], 200 * WriteAccount::kMinWriteShare, 2);
 }
 
+TEST_F(WriteAccountPacingTest, LimitsThePauseAfterASlowCall) {
+  items_.set_seconds_per_byte(100 * kSecondsPerByte);
+  EXPECT_NEAR(CountCalls(1, {{"items", 1}})["items"], 30 / WriteAccount::kMaxPauseSeconds, 1);
+}
+
 TEST_F(WriteAccountPacingTest, DelaysOnlyTheIndexThatExceedsItsShare) {
   AddIndex(load_, "users");
   std::map<std::string, int> counts = CountCalls(0.5, {{"items", 1}, {"users", 200}});

@@ -9,11 +9,7 @@
 namespace flashvec {
 namespace {
 
-// Writes are applied at idle priority while queries use a share of the CPUs in this range. Below it
-// they find a free CPU, and above it they would only wait for the timeout.
-constexpr double kMinQueryCpuShare = 0.2;
-constexpr double kMaxQueryCpuShare = 0.9;
-// For one batch of records. The first keeps writes visible within a second.
+// Of the idle priority for one batch of records. The first keeps writes visible within a second.
 constexpr Duration kIdleTimeout = std::chrono::milliseconds(250);
 constexpr Duration kReplayIdleTimeout = std::chrono::seconds(2);
 // A smaller write takes less time than a scheduler slice, and is not worth a thread.
@@ -91,8 +87,7 @@ void DeltaFollower::FinishChange(std::unique_lock<std::mutex> writer_lock) {
 }
 
 TimePoint DeltaFollower::ChooseIdleDeadline() const {
-  const double share = log_.GetQueryCpuShare();
-  if (share < kMinQueryCpuShare || share > kMaxQueryCpuShare) return TimePoint::min();
+  if (!log_.ShouldApplyAtIdlePriority()) return TimePoint::min();
   const LogSubscription* subscription = published_subscription_;
   const bool is_replaying = subscription == nullptr || !subscription->HasCaughtUp();
   return Clock::now() + (is_replaying ? kReplayIdleTimeout : kIdleTimeout);
