@@ -160,5 +160,7 @@ def test_kind_that_the_log_lacks_reaches_the_target_beside_shorter_rows(cluster,
         np.float32(random.normal(0, deviations[kinds]))
         for kinds in (random.integers(2, size=30_000), [1] * 1500, [0] * 200)
     )
-    index = ScoredIndex(cluster, "items", "l2", base, {}, log, **options)
+    stocks = random.integers(2, size=len(base))
+    index = ScoredIndex(cluster, "items", "l2", base, {"stock": stocks}, log, **options)
     assert not misses_target(*index.count_hits(queries, 10))
+    assert not misses_target(*index.count_hits(queries, 10, stocks == 1, filter={"stock": 1}))

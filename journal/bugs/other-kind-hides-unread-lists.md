@@ -34,6 +34,19 @@ The options were replayed on recorded rankings, from 64 lists. A row counted as 
 
 The optimistic ranking alone has the opposite fault: the lists of a distant cluster vary most, and come first.
 
-**Limit.** The needed lists must be among the candidates. A query with a filter has its own ranking, and does not use this one.
+Precise lists are chosen in the same way, and a filter orders its lists by their rank in the interleaved order. The first version omitted filters, which then had the same fault.
+
+These builds have codes, and chose none of the constants. Cells are the recall, the lists and the node's CPU time in ms at k = 10, before and after, from single runs on a loaded machine.
+
+| Queries unlike the log | Without a filter | With a filter for half of the rows |
+| --- | --- | --- |
+| Ratio 0.5, 40,000 rows of 32 dimensions | 0.94, 264, 0.9; 0.96, 247, 0.7 | 0.87, 117, 1.0; 0.95, 244, 1.2 |
+| Ratio 0.65, 60,000 rows of 64 dimensions | 0.98, 3,511, 5.9; 0.95, 2,381, 2.8 | 0.58, 1,556, 3.9; 0.899, 2,209, 5.3 |
+| A component that the log lacks, data family 21 | 0.97, 64, 0.4; 0.96, 65, 0.3 | 0.97, 43, 0.4; 0.97, 59, 0.9 |
+| Negated `tower` queries | 0.98, 136, 0.8; 0.98, 126, 0.8 | 0.98, 148, 1.1; 0.98, 197, 1.8 |
+
+**Cost.** Queries like the log read the same lists, to within 1%. A filtered query outside the sample reads about a third more where it needed nothing, and takes further rounds of ranking.
+
+**Limit.** The needed lists must be among the candidates. Value lists keep their ranking.
 
 **Tests.** `test_kind_that_the_log_lacks_reaches_the_target_beside_shorter_rows`, `OptimisticRankingTest`.

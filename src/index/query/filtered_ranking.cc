@@ -10,6 +10,7 @@
 #include "index/attributes/code_filter.h"
 #include "index/kernels/sort_key.h"
 #include "index/query/miss_estimate.h"
+#include "index/query/optimistic_ranking.h"
 #include "index/recall_promise.h"
 
 namespace flashvec {
@@ -74,8 +75,10 @@ RankingOptions FilteredRanking::GetOptions() const {
 }
 
 bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_count,
-                                 bool is_outlier) {
+                                 bool is_outlier, bool is_optimistic) {
   is_outlier_ = is_outlier;
+  // Value lists with consecutive indices are no neighbors.
+  is_optimistic_ = is_optimistic && !uses_value_lists_;
   OrderLists(ranking);
   if (unfiltered_mass_ == 0) {
     unfiltered_mass_ = static_cast<double>(unfiltered_list_count);
@@ -177,7 +180,7 @@ bool FilteredRanking::RaiseListCount(size_t min_list_count) {
 
 bool FilteredRanking::WidenForBudget() {
   if (IsWideEnough(query_.budget)) return true;
-  Widen(GetRankedMass(GetMass(query_.budget)));
+  Widen(GetNeededMass(query_.budget));
   return false;
 }
 
@@ -194,7 +197,7 @@ std::span<const ScoredList> FilteredRanking::GetLists(uint32_t budget) const {
 }
 
 bool FilteredRanking::IsWideEnough(uint32_t budget) const {
-  return is_complete_ || GetTotalMass() >= GetRankedMass(GetMass(budget));
+  return is_complete_ || GetTotalMass() >= GetNeededMass(budget);
 }
 
 // The results in a list grow with its share, and fall about as its rank to the power of 1.5.
@@ -210,9 +213,17 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
   }
   shares_.resize(candidates.size());
   std::vector<uint64_t> keys;
+  std::vector<uint32_t> optimistic_ranks;
+  if (is_optimistic_) {
+    optimistic_ranks.resize(candidates.size());
+    for (uint32_t index = 0;
+         const uint32_t rank : InterleaveOptimisticLists(candidates, candidates.size())) {
+      optimistic_ranks[rank] = index++;
+    }
+  }
   for (uint32_t rank = 0; rank < candidates.size(); ++rank) {
     shares_[rank] = *next_shares[get_task_index(candidates[rank])]++;
-    const auto position = static_cast<float>(rank + 1);
+    const auto position = static_cast<float>((is_optimistic_ ? optimistic_ranks[rank] : rank) + 1);
     if (shares_[rank] == 0) continue;
     keys.push_back(MakeSortKey(position * std::sqrt(position) / shares_[rank], rank));
   }
@@ -236,6 +247,15 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
 
 double FilteredRanking::GetRankedMass(double mass) const {
   return mass * (uses_value_lists_ ? kRankedValueMassRatio : kRankedMassRatio);
+}
+
+double FilteredRanking::GetNeededMass(uint32_t budget) const {
+  const double mass = GetMass(budget);
+  if (!is_optimistic_ || lists_.empty()) return GetRankedMass(mass);
+  const size_t list_count = CountLists(mass);
+  return std::max(GetRankedMass(mass),
+                  mass * static_cast<double>(GetOptimisticCandidateLimit(list_count)) /
+                      static_cast<double>(list_count));
 }
 
 double FilteredRanking::ComputeLocalShare() const {

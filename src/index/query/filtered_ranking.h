@@ -41,8 +41,10 @@ class FilteredRanking {
 
   // `ranking` has merged its candidates, of which the unfiltered query would read
   // `unfiltered_list_count`. The mean of the sample does not cover a query with `is_outlier`, so it
-  // gets twice the budget. Returns whether the lists are chosen.
-  bool AddRanking(ListRanking& ranking, size_t unfiltered_list_count, bool is_outlier);
+  // gets twice the budget. For `is_optimistic`, see optimistic_ranking.h. Returns whether the lists
+  // are chosen.
+  bool AddRanking(ListRanking& ranking, size_t unfiltered_list_count, bool is_outlier,
+                  bool is_optimistic);
 
   // The rest is valid once the lists are chosen.
   uint32_t budget() const { return query_.budget; }
@@ -85,6 +87,8 @@ class FilteredRanking {
   double ComputeLocalShare() const;
   // The mass that a ranking needs if a query reads `mass`.
   double GetRankedMass(double mass) const;
+  // The same for `budget`, with the further candidates of an optimistic ranking.
+  double GetNeededMass(uint32_t budget) const;
   void Widen(double needed_mass);
   // Returns whether the ranking was wide enough already.
   bool WidenForBudget();
@@ -98,6 +102,7 @@ class FilteredRanking {
   size_t width_ = 0;
   bool uses_value_lists_ = false;
   bool is_outlier_ = false;
+  bool is_optimistic_ = false;
   // 0 before the first ranking.
   double unfiltered_mass_ = 0;
   // The eligible share of the lists that the unfiltered query reads.

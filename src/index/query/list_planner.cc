@@ -125,7 +125,7 @@ void ListPlanner::StartRanking(const ShardList& homes) {
     limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
   }
   max_list_count_ = options.candidate_limit;
-  if (UsesOptimisticRanking()) {
+  if (UsesOptimisticRanking() && !UsesFilteredRanking()) {
     options.candidate_limit =
         std::max(max_list_count_, GetOptimisticCandidateLimit(demand_.min_list_count));
   }
@@ -167,7 +167,8 @@ void ListPlanner::AddScores() {
                             IsFrequentQuery(routing_->probe_model->proto().anchors(),
                                             routing_->router->metric(), query_->vector);
     return ChooseFilteredLists(filtered_ranking_.AddRanking(
-        ranking_, PredictCorrectedListCount() << GetShortfallStrictness(), is_outlier));
+        ranking_, PredictCorrectedListCount() << GetShortfallStrictness(), is_outlier,
+        UsesOptimisticRanking()));
   }
   ChooseFirstLists(
       std::max({PredictCorrectedListCount(), sparse_list_count_, demand_.min_list_count}),
@@ -263,7 +264,10 @@ void ListPlanner::ChooseFirstLists(size_t count, bool is_ranking_complete) {
   count = std::min({count, max_list_count_, candidates.size()});
   std::span<const ScoredList> lists = candidates.first(count);
   if (UsesOptimisticRanking()) {
-    InterleaveOptimisticLists(candidates, count, interleaved_lists_);
+    interleaved_lists_.clear();
+    for (const uint32_t rank : InterleaveOptimisticLists(candidates, count)) {
+      interleaved_lists_.push_back(candidates[rank]);
+    }
     lists = interleaved_lists_;
   }
   SetLists(lists, count == candidates.size() && is_ranking_complete);

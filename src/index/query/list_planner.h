@@ -84,7 +84,7 @@ class ListPlanner {
   void ChooseFilteredLists(bool is_ranking_sufficient);
   void ChoosePreciseLists();
   // See optimistic_ranking.h.
-  bool UsesOptimisticRanking() const { return doubles_lists_ && IsUnsampled(); }
+  bool UsesOptimisticRanking() const { return IsUnsampled() && !query_->fixed_probe_k; }
   void ChooseFirstLists(size_t count, bool is_ranking_complete);
   void SetLists(std::span<const ScoredList> lists, bool is_exhaustive);
 

@@ -31,8 +31,8 @@ size_t GetOptimisticCandidateLimit(size_t list_count) {
   return std::min(kCandidatesPerList * list_count, list_count + kMaxFurtherCandidateCount);
 }
 
-void InterleaveOptimisticLists(std::span<const ScoredList> candidates, size_t list_count,
-                               std::vector<ScoredList>& lists) {
+std::vector<uint32_t> InterleaveOptimisticLists(std::span<const ScoredList> candidates,
+                                                size_t list_count) {
   list_count = std::min(list_count, candidates.size());
   absl::flat_hash_map<uint64_t, SampleMoments> gaps_by_neighborhood;
   for (const ScoredList& list : candidates) {
@@ -47,13 +47,14 @@ void InterleaveOptimisticLists(std::span<const ScoredList> candidates, size_t li
   std::ranges::partial_sort(optimistic_order,
                             optimistic_order.begin() + static_cast<ptrdiff_t>(list_count));
 
-  lists.clear();
+  std::vector<uint32_t> ranks;
   std::vector<bool> is_chosen(candidates.size());
-  for (size_t turn = 0; lists.size() < list_count; ++turn) {
+  for (size_t turn = 0; ranks.size() < list_count; ++turn) {
     const size_t rank = turn % 2 == 0 ? turn / 2 : optimistic_order[turn / 2].second;
-    if (!is_chosen[rank]) lists.push_back(candidates[rank]);
+    if (!is_chosen[rank]) ranks.push_back(rank);
     is_chosen[rank] = true;
   }
+  return ranks;
 }
 
 }  // namespace flashvec

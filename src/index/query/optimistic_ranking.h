@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -15,11 +16,11 @@ namespace flashvec {
 // The number of candidates from which InterleaveOptimisticLists should choose `list_count`.
 size_t GetOptimisticCandidateLimit(size_t list_count);
 
-// Replaces `lists` with up to `list_count` of the distinct, ascending `candidates`. It takes them
+// Returns the indices of up to `list_count` of the distinct, ascending `candidates`. It takes them
 // in turn by their score, and by that score less a multiple of its deviation among neighboring
 // lists. The distances of a list's rows vary about as those of the neighboring centroids do.
 // Results are identical on every CPU.
-void InterleaveOptimisticLists(std::span<const ScoredList> candidates, size_t list_count,
-                               std::vector<ScoredList>& lists);
+std::vector<uint32_t> InterleaveOptimisticLists(std::span<const ScoredList> candidates,
+                                                size_t list_count);
 
 }  // namespace flashvec

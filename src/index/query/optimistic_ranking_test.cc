@@ -1,6 +1,7 @@
 #include "index/query/optimistic_ranking.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include <gmock/gmock.h>
 
@@ -18,10 +19,10 @@ void AddLists(uint32_t partition, uint32_t count, float first_score, float score
 TEST(OptimisticRankingTest, KeepsTheOrderOfListsWithEqualDeviations) {
   std::vector<ScoredList> candidates;
   AddLists(0, 64, 10, 1, candidates);
-  std::vector<ScoredList> lists;
   for (const size_t count : {0, 1, 20, 64, 100}) {
-    InterleaveOptimisticLists(candidates, count, lists);
-    EXPECT_THAT(lists, testing::ElementsAreArray(candidates.data(), std::min<size_t>(count, 64)));
+    std::vector<uint32_t> expected_ranks(std::min<size_t>(count, 64));
+    std::iota(expected_ranks.begin(), expected_ranks.end(), 0);
+    EXPECT_EQ(InterleaveOptimisticLists(candidates, count), expected_ranks);
   }
 }
 
@@ -29,10 +30,8 @@ TEST(OptimisticRankingTest, TakesHalfOfTheListsFromBehindManyWithNearlyEqualScor
   std::vector<ScoredList> candidates;
   AddLists(0, 400, 20, 0.001, candidates);
   AddLists(1, 8, 22, 3, candidates);
-  std::vector<ScoredList> lists;
-  InterleaveOptimisticLists(candidates, 8, lists);
-  ASSERT_EQ(lists.size(), 8);
-  for (uint32_t rank = 0; rank < 8; ++rank) EXPECT_EQ(lists[rank].id, (ListId{rank % 2, rank / 2}));
+  EXPECT_THAT(InterleaveOptimisticLists(candidates, 8),
+              testing::ElementsAre(0, 400, 1, 401, 2, 402, 3, 403));
 }
 
 }  // namespace
