@@ -32,6 +32,9 @@ None was kept. The last makes the most frequent queries, whose mean recall is 0.
 With the precise tier as the default, 60,000 rows of `tower`, 12 frequent queries and 50 ranges have 0.8% / 0.3% / 0 of the pairs below 0.89 at k = 10 / 30 / 100,
 and the lowest has 0.8. Twelve other queries have 10.8% / 6.8% / 3.7%. No further option was built: the one that works makes the most frequent queries slower.
 
+An audit now [corrects such a pair](../shortfall-regions.md#traffic-that-repeats-a-few-queries) if it is the traffic's main request. One with 0.8 stayed there when it only checked its answer,
+and reached 1.0 in the stricter region of the next audit.
+
 **Cost.** Further lists for those few vectors under filters, and a comparison with each for every filtered query.
 
 **Test.** `test_frequent_queries_reach_the_target_under_nearly_every_filter`, and an expected failure in `tests/test_known_issues_recall.py`.

@@ -27,6 +27,16 @@ Queries at 1% of the usual distance from the center, with a seed that did not ch
 
 **Cost.** Up to about 0.2% of ordinary queries take a second batch. The center of a cluster with under about ten anchors is usually not detected, and is left to the audit.
 With three clusters of 50,000 rows and a log of 400 queries, the centers had 0.64. Ten other layouts of 4 to 30 clusters, with 500 to 6,000 queries, had at least 0.94.
+Repeating those three centers caused a recalibration after one audit, and they then had 0.95.
+
+A simulation of the bound with 200 fit queries and 20 seeds shows what more anchors would detect:
+
+| Queries for each anchor | 24, as now | 12 | 6 | 3 |
+| --- | --- | --- | --- | --- |
+| Centers of 3 clusters | 2% | 3% | 95% | 100% |
+| Centers of 10 clusters | 0 | 0 | 0 | 3% |
+
+So a cluster needs about ten anchors and 60 queries, whatever their ratio. This was not built: it helps only a narrow range of logs, and the regressions share the anchors.
 
 **Tests.** `test_queries_near_the_mean_of_the_rows_reach_the_target`. `test_queries_near_the_center_of_a_small_cluster_reach_the_target` is an expected failure.
 
