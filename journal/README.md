@@ -66,6 +66,7 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [The copies of upserted rows](compaction-copies.md)
 - [Compacting a version before it is loaded](catch-up-compaction.md)
 - [Queries beside sustained writes](write-turnover.md)
+- [A day's cycle in one run](write-cycle.md)
 
 ## Builds
 
@@ -120,10 +121,12 @@ then, often with the names that the source uses; the [glossary](../docs/referenc
 - [Missed deadlines near saturation](goodput.md)
 - [Dividing large scans](divided-scans.md)
 - [Containing the overload of one index](index-isolation.md)
+- [What one large request costs the others](request-cost.md)
 
 ## The catalog
 
 - [Loading and switching versions](publication.md)
+- [When a replica is ready](replica-readiness.md)
 - [One protocol for durable, acknowledged changes](catalog-protocol.md)
 - [Leases without a leader](delegated-leases.md)
 - [Quorums that survive a cloned node](cloned-nodes.md)
