@@ -20,5 +20,16 @@ publication also the manifest, routing also the denylist, and the probe every in
 **Cost.** `drain` now takes as long as the replay. It fails, with the node's error, if the new replica cannot read the log.
 Each node checks the age of its writes every 50 ms. The query path is unchanged.
 
+**Regressions.** An independent review of the fix (a model) found three rules for which the new definition was too strict:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| While the writes were stale, `rollback` switched to a version with a missing shard | It refuses only if the served version is available | A missing shard ranks below stale writes |
+| A new replica could load its writes beyond `node.write_memory_mb` | Stale replicas counted as none, which exempts it | `HoldsShard` ignores their age |
+| A standby version that no node could load blocked `drain` | It waited for replacements of replicas that did not answer either | Those leave at once. Otherwise the error names the version |
+
+`RollbackToAMissingShardIsRefusedWhileTheServedVersionIsOnlyStale`, `AssignmentLacksAReplicaOnceNoHolderIsAvailable` and
+`AStandbyVersionDelaysADrainOnlyIfTheDrainingNodeHasIt` show them.
+
 **Tests.** `tests/test_readiness.py`, `ReadinessTrackerTest`, and
 `ReconcilerTest.ADrainingNodeKeepsItsReplicasWhileTheOthersCannotAnswer`.

@@ -60,6 +60,13 @@ std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t v
   return item_ids;
 }
 
+bool HoldsShard(const pb::NodeRecord& node, const pb::IndexRecord& index, uint64_t manifest_id,
+                uint64_t shard_id) {
+  return IsItemReady(node, shard_id) &&
+         std::ranges::all_of(ListVersionItems(index, manifest_id),
+                             [&](uint64_t id) { return HasLoadedItem(node, id); });
+}
+
 bool CanServeShard(const pb::NodeRecord& node, const pb::IndexRecord& index, uint64_t manifest_id,
                    uint64_t shard_id) {
   return IsItemReady(node, shard_id) && AreItemsReady(node, ListVersionItems(index, manifest_id));

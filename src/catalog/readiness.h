@@ -40,6 +40,11 @@ std::vector<uint64_t> ListAssignedShardIds(const pb::IndexRecord& index, uint64_
 std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t version,
                                         std::string_view node_id);
 
+// True if the shard is intact and the items of its version are loaded. The writes may be stale,
+// which ends without loading anything again.
+bool HoldsShard(const pb::NodeRecord& node, const pb::IndexRecord& index, uint64_t manifest_id,
+                uint64_t shard_id);
+
 // True if the shard and the items of its version are ready.
 bool CanServeShard(const pb::NodeRecord& node, const pb::IndexRecord& index, uint64_t manifest_id,
                    uint64_t shard_id);

@@ -12,6 +12,7 @@
 #include "catalog/records.h"
 #include "catalog/version_lineage.h"
 #include "control/fleet/publication.h"
+#include "control/fleet/replica_retirement.h"
 #include "util/status.h"
 
 namespace flashvec {
@@ -114,11 +115,14 @@ absl::Status CheckReplacements(const std::string& node_id, const Catalog& catalo
       for (const pb::ShardRecord& shard : record.shards()) {
         const auto placement = index->placements().find(shard.id());
         if (placement == index->placements().end() ||
-            !ContainsNode(placement->second.retiring_nodes(), node_id)) {
+            !ContainsNode(placement->second.retiring_nodes(), node_id) ||
+            !MustAwaitReplacements(*index, version, placement->second, catalog)) {
           continue;
         }
-        status.Update(FindReplicaFailure(*index, record.summary().manifest_checksum(), shard.id(),
-                                         placement->second, catalog));
+        const absl::Status failure = FindReplicaFailure(
+            *index, record.summary().manifest_checksum(), shard.id(), placement->second, catalog);
+        if (failure.ok()) continue;
+        status.Update(AddContext(failure, absl::StrCat("version ", version, " of index ", name)));
       }
     }
   }

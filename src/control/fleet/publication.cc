@@ -478,8 +478,7 @@ bool HasSharedShards(const pb::IndexRecord& index, uint64_t version) {
 // Returns whether a replica of the shard can serve it, or an error if all have failed to load it.
 // If it `is_shared`, a node without the manifest has tried only the objects of another version.
 absl::StatusOr<bool> CheckShardLoaded(const pb::IndexRecord& index, uint64_t version,
-                                      uint64_t shard_id, const Catalog& catalog,
-                                      bool is_shared = false) {
+                                      uint64_t shard_id, const Catalog& catalog, bool is_shared) {
   const uint64_t manifest_id = GetManifestId(index, version);
   absl::Status failure;
   bool may_become_ready = false;
@@ -499,22 +498,43 @@ absl::StatusOr<bool> CheckShardLoaded(const pb::IndexRecord& index, uint64_t ver
                                             : absl::FailedPreconditionError(failure.message());
 }
 
-// The nodes that are assigned the shards of `version` that no replica can serve. Returns nullopt
-// if there is no such shard.
+// The nodes that are assigned the shards of `version` of which no available replica satisfies
+// `is_usable`. Returns nullopt if there is no such shard.
 std::optional<NodeIdSet> FindUnavailableReplicas(const pb::IndexRecord& index, uint64_t version,
-                                                 const Catalog& catalog) {
+                                                 const Catalog& catalog,
+                                                 decltype(&CanServeShard) is_usable) {
   std::optional<NodeIdSet> node_ids;
-  const pb::VersionRecord& record = index.versions().at(version);
-  for (const pb::ShardRecord& shard : record.shards()) {
+  for (const pb::ShardRecord& shard : index.versions().at(version).shards()) {
     if (shard.list_bytes() == 0) continue;
     const pb::ShardPlacement& placement = index.placements().at(shard.id());
-    if (CheckShardLoaded(index, version, shard.id(), catalog).value_or(false)) {
-      continue;
-    }
+    const auto has_replica = [&](const std::string& id) {
+      return catalog.IsNodeAvailable(id) &&
+             is_usable(*catalog.FindNode(id), index, GetManifestId(index, version), shard.id());
+    };
+    if (std::ranges::any_of(ListReplicaNodes(placement), has_replica)) continue;
     if (!node_ids) node_ids.emplace();
     node_ids->insert(placement.nodes().begin(), placement.nodes().end());
   }
   return node_ids;
+}
+
+// Refuses a previous version that is less available than the current one. A missing shard is worse
+// than stale writes, which a short outage of the log causes in every version.
+absl::Status CheckPreviousVersionIsAvailable(const pb::IndexRecord& index, const pb::TagRecord& tag,
+                                             const Catalog& catalog) {
+  for (const auto is_usable : {&CanServeShard, &HoldsShard}) {
+    const auto node_ids =
+        FindUnavailableReplicas(index, tag.previous_version(), catalog, is_usable);
+    if (!node_ids || FindUnavailableReplicas(index, tag.current_version(), catalog, is_usable)) {
+      continue;
+    }
+    return absl::FailedPreconditionError(
+        absl::StrFormat("version %d of index \"%s\" has a shard with no ready replica, on %s; "
+                        "nothing was changed. `flashvec publish %s %d` loads it elsewhere first",
+                        tag.previous_version(), index.name(), FormatNodeIds(*node_ids),
+                        index.name(), tag.previous_version()));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -706,8 +726,6 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   if (index.default_tag_state() == pb::IndexRecord::DEFAULT_TAG_STATE_UNSET) {
     SetDefaultTag(index, model_tag);
   }
-  // Nodes of format 4 refuse requests without a tag while this is present.
-  if (IsDefaultTag(index, model_tag)) index.clear_last_default_version();
   index.mutable_unpublished_tags()->erase(model_tag);
   index.mutable_versions()->at(version).clear_is_damaged();
   if (tag.current_version() != 0 && index.versions().at(tag.current_version()).is_damaged()) {
@@ -825,14 +843,7 @@ absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
         "publish` to serve another version",
         index.name(), tag.previous_version(), tag.current_version()));
   }
-  const auto unavailable_nodes = FindUnavailableReplicas(index, tag.previous_version(), catalog);
-  if (unavailable_nodes && !FindUnavailableReplicas(index, tag.current_version(), catalog)) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("version %d of index \"%s\" has a shard with no ready replica, on %s; "
-                        "nothing was changed. `flashvec publish %s %d` loads it elsewhere first",
-                        tag.previous_version(), index.name(), FormatNodeIds(*unavailable_nodes),
-                        index.name(), tag.previous_version()));
-  }
+  RETURN_IF_ERROR(CheckPreviousVersionIsAvailable(index, tag, catalog));
   CancelPendingVersion(index, tag, "a rollback cancelled it");
   const uint64_t withdrawn_version = tag.current_version();
   tag.set_current_version(tag.previous_version());

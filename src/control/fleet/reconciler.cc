@@ -10,6 +10,7 @@
 #include "catalog/replication/membership.h"
 #include "control/fleet/drive_quota.h"
 #include "control/fleet/publication.h"
+#include "control/fleet/replica_retirement.h"
 #include "control/fleet/retention.h"
 #include "control/fleet/standby_space.h"
 #include "util/status_macros.h"
@@ -276,27 +277,27 @@ absl::Status CreateUnfinishedNodesError(const LoadingProgress& progress) {
       first_error.ok() ? "" : ": ", first_error.message()));
 }
 
-// The manifests of the loaded versions that have the same shards as `version`.
-std::vector<uint64_t> ListSharingManifests(const pb::IndexRecord& index, uint64_t version) {
+// The loaded versions that have the same shards as `version`.
+std::vector<uint64_t> ListSharingVersions(const pb::IndexRecord& index, uint64_t version) {
   const std::vector<uint64_t> shard_ids = ListShardIds(index, version);
-  std::vector<uint64_t> manifest_ids;
-  for (const uint64_t other_version : ListLoadedVersions(index)) {
-    if (ListShardIds(index, other_version) != shard_ids) continue;
-    manifest_ids.push_back(GetManifestId(index, other_version));
-  }
-  return manifest_ids;
+  std::vector<uint64_t> versions = ListLoadedVersions(index);
+  std::erase_if(versions, [&](uint64_t other) { return ListShardIds(index, other) != shard_ids; });
+  return versions;
 }
 
 // Ends the retirement of the replicas of the shard whose replacements are ready for each of
-// `manifest_ids`. Returns whether all assigned replicas are.
-bool RemoveReplacedReplicas(pb::IndexRecord& index, std::span<const uint64_t> manifest_ids,
+// `versions` that needs them. Returns whether all assigned replicas are.
+bool RemoveReplacedReplicas(pb::IndexRecord& index, std::span<const uint64_t> versions,
                             uint64_t shard_id, const Catalog& catalog, uint32_t replica_count) {
   pb::ShardPlacement& placement = index.mutable_placements()->at(shard_id);
   uint32_t ready_count = 0;
   for (const std::string& node_id : placement.nodes()) {
     if (!catalog.IsNodeAvailable(node_id)) continue;
-    for (const uint64_t manifest_id : manifest_ids) {
-      if (!catalog.IsReplicaReady(node_id, index, manifest_id, shard_id)) return false;
+    for (const uint64_t version : versions) {
+      if (!catalog.IsReplicaReady(node_id, index, GetManifestId(index, version), shard_id) &&
+          MustAwaitReplacements(index, version, placement, catalog)) {
+        return false;
+      }
     }
     ++ready_count;
   }
@@ -508,11 +509,11 @@ void Reconciler::MaintainReplicas(pb::IndexRecord& index, uint64_t version, cons
     }
   }
 
-  const std::vector<uint64_t> manifest_ids = ListSharingManifests(index, version);
+  const std::vector<uint64_t> sharing_versions = ListSharingVersions(index, version);
   bool is_settled = true;
   for (const uint64_t shard_id : ListShardIds(index, version)) {
     is_settled &=
-        RemoveReplacedReplicas(index, manifest_ids, shard_id, catalog, options_.replica_count);
+        RemoveReplacedReplicas(index, sharing_versions, shard_id, catalog, options_.replica_count);
   }
   if (is_settled && !IsPending(index, version)) placer.BalanceReplicas(shards);
 }

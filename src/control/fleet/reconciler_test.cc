@@ -379,6 +379,26 @@ TEST_F(ReconcilerTest, ADrainingNodeKeepsItsReplicasWhileTheOthersCannotAnswer) 
   EXPECT_EQ(CountReplicas("a"), 0);
 }
 
+TEST_F(ReconcilerTest, AStandbyVersionDelaysADrainOnlyIfTheDrainingNodeHasIt) {
+  PublishVersions(2);
+  const uint32_t standby_replica_count = CountReplicas("a") / 2;
+  ASSERT_GT(standby_replica_count, 0);
+  const auto fail_standby_version = [&](const std::string& node_id) {
+    nodes_[node_id].add_stale_manifests(1);
+    FailItem(node_id, 1, absl::DataLossError("bad log"));
+    stalled_nodes_.erase(node_id);
+  };
+  for (const char* node_id : {"b", "c", "d"}) fail_standby_version(node_id);
+  const auto cluster = std::make_shared<pb::ClusterRecord>(*catalog_.cluster);
+  cluster->add_draining_nodes("a");
+  catalog_.cluster.record = cluster;
+  RunRounds();
+  EXPECT_EQ(CountReplicas("a"), standby_replica_count);
+  fail_standby_version("a");
+  RunRounds();
+  EXPECT_EQ(CountReplicas("a"), 0);
+}
+
 TEST_F(ReconcilerTest, RefusesAVersionThatNoReplicaCanLoad) {
   PublishVersions(1);
   const uint64_t version = RegisterVersion();
@@ -455,6 +475,20 @@ TEST_F(ReconcilerTest, RollbackToAnUnavailableShardIsRefusedWhileTheServedVersio
   RunRound();
   EXPECT_THAT(RollBackVersion(index_, "", catalog_), IsError(kFailedPrecondition, "nodes a, b"));
   for (auto& [node_id, node] : nodes_) node.add_degraded_shards(200);
+  RunRound();
+  EXPECT_OK(RollBackVersion(index_, "", catalog_));
+}
+
+TEST_F(ReconcilerTest, RollbackToAMissingShardIsRefusedWhileTheServedVersionIsOnlyStale) {
+  PublishVersions(2);
+  for (auto& [node_id, node] : nodes_) {
+    node.add_degraded_shards(100);
+    node.add_stale_manifests(1);
+    node.add_stale_manifests(2);
+  }
+  RunRound();
+  ASSERT_THAT(RollBackVersion(index_, "", catalog_), IsError(kFailedPrecondition, "nodes a, b"));
+  for (auto& [node_id, node] : nodes_) node.clear_degraded_shards();
   RunRound();
   EXPECT_OK(RollBackVersion(index_, "", catalog_));
 }

@@ -190,12 +190,13 @@ ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view nod
         assignment.shard = shard;
         assignment.is_serving |= IsCurrentVersion(*index, version);
         const uint64_t manifest_id = record.summary().manifest_checksum();
-        const auto is_ready = [&](const std::string& id) {
-          return catalog.IsReplicaReady(id, *index, manifest_id, placement->first);
+        const auto holds_shard = [&](const std::string& id) {
+          return catalog.IsNodeAvailable(id) &&
+                 HoldsShard(*catalog.FindNode(id), *index, manifest_id, placement->first);
         };
         if (is_new) {
           assignment.lacks_replica =
-              std::ranges::none_of(ListReplicaNodes(placement->second), is_ready);
+              std::ranges::none_of(ListReplicaNodes(placement->second), holds_shard);
         }
         const auto& data = versions.at(manifest_id).value;
         if (assignment.version == nullptr) {

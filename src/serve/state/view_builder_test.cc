@@ -178,6 +178,9 @@ TEST_F(ViewBuilderTest, AssignmentLacksAReplicaOnceNoHolderIsAvailable) {
   };
   nodes_["b"].set_is_withdrawn(true);
   EXPECT_FALSE(lacks_replica());
+  // A stale replica must not exempt another from node.write_memory_mb.
+  nodes_["c"].add_stale_manifests(manifest_id_);
+  EXPECT_FALSE(lacks_replica());
   nodes_["c"].set_is_withdrawn(true);
   EXPECT_TRUE(lacks_replica());
 }
