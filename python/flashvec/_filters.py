@@ -55,9 +55,7 @@ def _convert_value(attribute: str, value: object, rounds_up: bool | None) -> dic
             number = round_decimal(value, rounds_up)
         value = number
     if isinstance(value, float):
-        # Nodes of release 0.4.0 take only integers.
-        is_integer = value.is_integer() and abs(value) < 2**53
-        return {"int_value": int(value)} if is_integer else {"float_value": value}
+        return {"float_value": value}
     if isinstance(value, bool):
         return {"bool_value": value}
     if isinstance(value, str):

@@ -182,8 +182,8 @@ absl::Status CheckSameRelease(std::string_view worker_release,
                               std::string_view controller_release) {
   if (worker_release == controller_release) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
-      "the worker is of ", DescribeRelease(worker_release), " and the leading controller of ",
-      DescribeRelease(controller_release), "; it gets no task until they are the same"));
+      "the worker is of release ", worker_release, " and the leading controller of release ",
+      controller_release, "; it gets no task until they are the same"));
 }
 
 absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(WorkerOptions options,

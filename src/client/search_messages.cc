@@ -34,8 +34,7 @@ v1::SearchRequest CreateSearchRequest(const SearchQuery& query) {
   v1::SearchRequest request;
   request.set_index(query.index);
   request.mutable_query()->Add(query.vector.begin(), query.vector.end());
-  // Release 0.4.0 refuses the field.
-  if (query.vector_count > 1) request.set_vector_count(query.vector_count);
+  request.set_vector_count(query.vector_count);
   if (query.query_id) request.set_query_id(*query.query_id);
   request.set_k(query.k);
   request.set_k_per_vector(query.k_per_vector);

@@ -399,8 +399,15 @@ TEST_F(ControllerTest, AWorkerOfAnotherReleaseGetsNoTask) {
   pb::AcquireTaskRequest request;
   request.mutable_worker()->set_id("old");
   request.mutable_worker()->set_thread_count(1);
-  EXPECT_THAT(channel_->Call(&pb::WorkerService::Stub::AcquireTask, request),
-              IsError(StatusCode::kFailedPrecondition, "a release before 0.4.0"));
+  request.mutable_worker()->set_release("0.0.1");
+  const absl::Status status =
+      channel_->Call(&pb::WorkerService::Stub::AcquireTask, request).status();
+  EXPECT_THAT(status, IsError(StatusCode::kFailedPrecondition, "release 0.0.1"));
+  // A worker reports the mismatch in its heartbeats.
+  pb::HeartbeatRequest heartbeat;
+  *heartbeat.mutable_worker() = request.worker();
+  heartbeat.mutable_worker()->set_error(status.message());
+  ASSERT_OK(channel_->Call(&pb::WorkerService::Stub::Heartbeat, heartbeat));
   ASSERT_OK_AND_ASSIGN(const auto response,
                        channel_->Call(&Stub::ListWorkers, v1::ListWorkersRequest()));
   EXPECT_EQ(response.workers(0).state(), v1::WORKER_STATE_QUARANTINED);
@@ -415,11 +422,11 @@ TEST_F(ControllerTest, ABuildOfAnotherReleaseIsNotResumed) {
                        etcd_->Commit(EtcdTransaction().Put("fence", "")));
   const BuildCatalog catalog(*etcd_, {"fence", revision});
   StoredBuild build = catalog.ListBuilds().value().front();
-  build.record.clear_release();
+  build.record.set_release("0.0.1");
   ASSERT_OK(catalog.WriteBuild(build));
   StartController();
   StartWorker();
-  EXPECT_THAT(WaitForBuild(version).error(), testing::HasSubstr("started by a release before"));
+  EXPECT_THAT(WaitForBuild(version).error(), testing::HasSubstr("started by release 0.0.1"));
 }
 
 TEST_F(ControllerTest, NoBuildStartsWhileANodeCannotReadItsFormat) {

@@ -87,10 +87,7 @@ std::optional<double> ScoreMergedAnswer(const pb::Codec& codec, const pb::Merged
   for (const int index : FindVectorSearches(searches, parent_index)) {
     VectorNeighbors& vector = vectors.emplace_back(neighbors[index]);
     for (const auto [distance, id] : vector.neighbors) {
-      const auto row = rows.find({parent_index, id});
-      // A worker of release 0.4.0 describes no rows.
-      if (row == rows.end()) return std::nullopt;
-      vector.distance_reductions.push_back(distance - row->second.distance);
+      vector.distance_reductions.push_back(distance - rows.at({parent_index, id}).distance);
     }
     // One origin keeps the distances of all vectors comparable.
     SubtractOriginDistance(codec, answer.vectors(0).query(), vector.neighbors);

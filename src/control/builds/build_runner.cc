@@ -148,7 +148,7 @@ absl::Status BuildRunner::AdvanceToFinalState() {
 absl::Status BuildRunner::ProduceVersion() {
   if (initial_record_.release() != GetRelease()) {
     return absl::FailedPreconditionError(
-        "the build was started by " + DescribeRelease(initial_record_.release()) +
+        "the build was started by release " + initial_record_.release() +
         ", whose task outputs this controller cannot use; repeat the build");
   }
   const std::stop_token stop_token = work_stop_.get_token();

@@ -162,7 +162,7 @@ absl::StatusOr<pb::LiveQueries> LiveTraffic::FetchQueries(const std::string& ind
   RETURN_IF_ERROR(manifest.status());
   // A node keeps the sample of an earlier space until it answers a query in the current one.
   std::erase_if(samples, [&](const pb::LiveQueries& sample) {
-    return sample.has_space_version() && sample.space_version() != manifest->space_version();
+    return sample.space_version() != manifest->space_version();
   });
   return MergeLiveQueries(samples, kMaxCalibrationQueryCount);
 }

@@ -90,17 +90,6 @@ pb::ControllerIdentity GetControllerIdentity(BuildManager& manager) {
   return identity;
 }
 
-// A worker before 0.4.0 does not compare the releases itself. This lists it with the error.
-absl::Status CheckWorkerRelease(const pb::WorkerIdentity& worker, BuildManager& manager) {
-  absl::Status status = CheckSameRelease(worker.release(), GetRelease());
-  if (status.ok()) return status;
-  pb::HeartbeatRequest heartbeat;
-  *heartbeat.mutable_worker() = worker;
-  heartbeat.mutable_worker()->set_error(status.message());
-  manager.dispatcher().HandleHeartbeat(heartbeat);
-  return status;
-}
-
 // Deletes itself when gRPC is done with the call.
 class PollReactor final : public grpc::ServerUnaryReactor {
  public:
@@ -133,7 +122,7 @@ class WorkerService final : public pb::WorkerService::CallbackService {
                                         pb::AcquireTaskResponse* response) override {
     auto manager = manager_.Get(*context, Role::kCluster);
     if (!manager.ok()) return FinishCall(*context, manager.status());
-    const absl::Status status = CheckWorkerRelease(request->worker(), **manager);
+    const absl::Status status = CheckSameRelease(request->worker().release(), GetRelease());
     if (!status.ok()) return FinishCall(*context, status);
     return new PollReactor(*std::move(manager), *request, *response);
   }

@@ -178,7 +178,7 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
     if (!index.has_writes()) answer.clear_revision();
     const uint32_t requested_k = answer.k();
     const auto excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size());
-    if (answer.has_denylist_revision() && answer.denylist_revision() < denylist.revision) {
+    if (answer.denylist_revision() < denylist.revision) {
       RemoveDeniedIds(denied_ids, answer);
       if (answer.has_merged()) RemoveDeniedIds(denied_ids, *answer.mutable_merged());
       ExcludeAllowedIds(denylist.history, answer);

@@ -40,17 +40,6 @@ constexpr std::chrono::seconds kMergeRetryInterval(1);
 // duration's bytes, 20 minutes of denials take 0.9 GB of its default quota of 2 GiB.
 constexpr double kMaxRecordBytesPerSecond = 500e3;
 constexpr std::chrono::minutes kMaxBurstDuration(10);
-constexpr uint32_t kFirstFormatWithRecentIds = 5;
-
-// A node of an earlier release refuses the queries of an index that has them.
-bool CanHoldRecentIds(const pb::IndexRecord& index, const Catalog& catalog) {
-  const auto needs_new_node = [](const auto& version) {
-    return version.second.format_version() >= kFirstFormatWithRecentIds;
-  };
-  return !index.versions().empty() &&
-         std::all_of(index.versions().begin(), index.versions().end(), needs_new_node) &&
-         catalog.CheckNodesReadFormat(kFirstFormatWithRecentIds).ok();
-}
 
 // Drops the oldest revisions until `history` has at most kMaxHistoryIdCount allowed ids.
 void AppendRevision(std::vector<uint64_t> allowed_ids, DenylistHistory& history) {
@@ -183,11 +172,10 @@ absl::StatusOr<std::optional<IndexEntry>> DenylistUpdater::TryUpdate(
                                  [](pb::IndexRecord&) { return absl::OkStatus(); });
   }
 
-  const bool keeps_object = read_ids.ok() && !change.allows_stored_id &&
-                            change.added_count <= kMergedIdCount &&
+  const bool keeps_object = read_ids.ok() && !index->versions().empty() &&
+                            !change.allows_stored_id && change.added_count <= kMergedIdCount &&
                             change.recent_ids.size() <= kMaxRecentIdCount &&
-                            stored_ids->size() + change.recent_ids.size() <= kMaxDenylistSize &&
-                            CanHoldRecentIds(*index, editor_.GetWatchedCopy());
+                            stored_ids->size() + change.recent_ids.size() <= kMaxDenylistSize;
   std::optional<pb::ObjectRef> object = CopyDenylistObject(*index);
   std::vector<uint64_t> new_stored_ids;
   if (!keeps_object) {

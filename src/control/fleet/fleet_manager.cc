@@ -373,11 +373,7 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
-    const auto unpublish = [&](pb::IndexRecord& record, const Catalog& catalog) {
-      // A node of an earlier format would move requests without a tag to the remaining tag.
-      if (IsDefaultTag(record, request.model_tag()) && record.tags_size() > 1) {
-        RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
-      }
+    const auto unpublish = [&](pb::IndexRecord& record, const Catalog&) {
       return request.delete_versions() ? DeleteTag(record, request.model_tag())
                                        : UnpublishTag(record, request.model_tag());
     };
@@ -391,7 +387,6 @@ class EtcdFleetManager final : public FleetManager {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
     const RequestKey key(request);
     const auto change_tag = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
-      RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
       const pb::IndexRecord& index = *catalog.indexes.at(request.index());
       ASSIGN_OR_RETURN(const auto comparison, CompareWithDefaultVersion(store_, index, request));
       const uint64_t version = FindCurrentVersion(index, request.model_tag());
