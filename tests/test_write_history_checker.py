@@ -81,6 +81,22 @@ def test_upsert_that_keeps_the_old_vectors():
     assert "vector" in list_failed_checks(create_searches([upsert, *CHANGES[1:]]))
 
 
+@pytest.mark.parametrize(
+    ("rows", "factor", "check"),
+    [(-1, 1.15, "vector"), (-1, np.nan, "vector"), (slice(None), 1.03, "distances")],
+)
+def test_wrong_distances(rows, factor, check):
+    searches = create_searches()
+    searches[0].distances[rows] *= factor
+    assert list_failed_checks(searches) == {check}
+
+
+def test_results_in_the_wrong_order():
+    first, *others = create_searches()
+    reversed_search = replace(first, ids=first.ids[::-1], distances=first.distances[::-1])
+    assert list_failed_checks([reversed_search, *others]) == {"order"}
+
+
 def test_low_recall():
     assert list_failed_checks(create_searches(hidden_ids=range(1900))) == {"recall"}
     assert list_failed_checks(create_searches(hidden_ids=range(4500, 5000))) == {"upserted_recall"}

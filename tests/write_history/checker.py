@@ -13,8 +13,10 @@ from write_history.events import History, Search, Write
 from write_history.workload import RECALL_TARGET, REQUESTS, RowModel
 
 MAX_STALENESS_SECONDS = 10.0
-# Distances may come from codes. Those of two vectors of this workload mostly differ by more.
-MAX_RELATIVE_DISTANCE_ERROR = 0.25
+# Distances may come from codes. In 26,000 answers of three histories, the largest relative error
+# was 0.054, and the largest root mean square of an answer's errors was 0.012.
+MAX_RELATIVE_DISTANCE_ERROR = 0.1
+MAX_RMS_DISTANCE_ERROR = 0.025
 FAULT_CODES = ("UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED")
 
 
@@ -86,8 +88,12 @@ def check_answer(search: Search, model: RowModel) -> Iterator[Violation]:
     if not len(search.ids) == len(set(search.ids)) == min(request.k, len(eligible_ids)):
         yield Violation("completeness", f"{describe_call(search)} has {len(search.ids)} ids")
     errors = np.abs(search.distances / model.compute_distances(request, search.ids) - 1)
-    if len(invalid_ids := search.ids[errors > MAX_RELATIVE_DISTANCE_ERROR]):
+    if len(invalid_ids := search.ids[~(errors <= MAX_RELATIVE_DISTANCE_ERROR)]):
         yield Violation("vector", f"{describe_call(search)} has other vectors for {invalid_ids}")
+    elif np.square(errors).sum() > len(errors) * MAX_RMS_DISTANCE_ERROR**2:
+        yield Violation("distances", f"{describe_call(search)} has the relative errors {errors}")
+    if (np.diff(search.distances) < 0).any():
+        yield Violation("order", f"{describe_call(search)} has the distances {search.distances}")
 
 
 def check_recall(check: str, counts: dict[int, list[tuple[int, int]]]) -> Iterator[Violation]:
