@@ -10,4 +10,4 @@
 
 **Cost.** Under a limit of 4 GiB, fewer files are compared at a time.
 
-**Test.** `test_archives_are_compared_within_the_worker_memory` in `tests/test_skipped_files.py`.
+**Test.** It was deleted when [declared input](../declared-input.md) replaced the comparison.

@@ -10,8 +10,9 @@ another item.
 **Fix.** `pin` refuses the input if an attribute is named like an identifier, and nine tenths of its values in the first 16,384
 rows are distinct.
 
-**What remains.** Under a name such as `offer`, ids cannot be told from prices or times, which are ordinary attributes.
+**Replaced.** Under a name such as `offer`, ids could not be told from prices or times. Since 66d08485, a table with another column
+[never defaults to row indices](../declared-input.md).
 
 **Cost.** `pin` reads those rows. A nearly unique `seller_id` in an input without ids needs `--row-index-ids`.
 
-**Tests.** `test_ids_that_are_an_attribute_do_not_become_row_indices`; `tests/test_known_issues_input.py` shows the rest.
+**Test.** `test_table_with_another_column_does_not_default_to_row_indices`.

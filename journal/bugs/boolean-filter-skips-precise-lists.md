@@ -62,7 +62,7 @@ that budget [if the drives have spare space](denied-region.md). With both change
 | 1 to 300 | 1 | 0.11, 0.85 | 11.7, 8.7 | 0.09, 0.81 | 5.1, 5.3 |
 | 1 to 10, and 70% at random | 1 | 0.88, 0.94 | 2.2, 5.6 | 0.87, 0.90 | 1.0, 2.8 |
 
-**Open.** At k = 1, 300 rows are beyond what 12 bits rank. Versions of 0.3.0 are exempt, so that their correct answers keep their ids.
+**Later.** At k = 1, 300 rows are beyond what 12 bits rank, and versions of 0.3.0 were exempt. Since be4140a8 no version is exempt, and a node
+refuses an answer that it estimates to be below the target.
 
-**Tests.** `tests/test_displaced_results.py`, `RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate`, and an expected failure in
-`tests/test_known_issues_recall.py`. No test isolates the rule for value lists.
+**Tests.** `tests/test_displaced_results.py` and `RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate`. No test isolates the rule for value lists.

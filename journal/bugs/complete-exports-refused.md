@@ -25,9 +25,9 @@ Spark's dynamic partition overwrite writes no `_SUCCESS`, so an empty task among
 | One task wrote each partition, as after `repartition("country")` | Built, unless a partition directory is empty | A hash assigns the tasks, so with m values and n tasks a complete export lacks part 0 with probability (1 - 1/n)^m. A loss would be that of a whole directory, which no writer's names reveal in general |
 | A partition has files of several tasks | Refused; the message names `_SUCCESS` | A job that fails under Hadoop's second commit algorithm leaves the same names, so the right result cannot be known |
 
-The second layout stays open; `tests/test_known_issues_input.py` shows it.
+The second layout stays refused.
 
 **Test.** `ExportChecksTest.AcceptsKeysAndTaskNumbersWithGaps`, `SkipsJsonStatisticsAndShapes`, `SkipsOneLineOfStatisticsButNotManyRowsOfThatName`,
 `RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemMayLackIt` and
-`FindsTheFilesOfAManifestInSubdirectoriesOfAnyName`; `InputListingTest.SkipsNumberedJsonMetadataWithoutAnExtension`;
-`test_ground_truth_and_a_dangling_log_are_skipped` in `tests/test_skipped_files.py`.
+`FindsTheFilesOfAManifestInSubdirectoriesOfAnyName`; `InputListingTest.SkipsNumberedJsonMetadataWithoutAnExtension`.
+The cases of skipped files were deleted with [that search](../declared-input.md).

@@ -86,14 +86,15 @@ More indexes still filled the drives, until their space was [derived from all in
 
 A summary's `list_bytes` adds up overlapping shards, so it approaches 1,150 / 2 bytes per vector with two replicas although one copy is sized for 383.
 
-**Open: versions without them.** Those, and results beyond about 100 k rows at 12 bits, have the low recall until they are rebuilt, which the audit starts.
+**Versions without them,** and results beyond about 100 k rows at 12 bits, had the low recall until they were rebuilt, which the audit starts.
+Since be4140a8, a node refuses such an answer unless the request has `allow_below_target`.
 
 A rebuild adds no bits for a filter or for a k below the range. The gate could demand them, but a denial near a few queries
 would then raise the precision for a k = 1 that no caller uses.
 
-**Tried and removed: refusing such queries** with `FAILED_PRECONDITION`. A takedown then made valid requests fail, also 6% of
+**Tried and removed at the time: refusing such queries** with `FAILED_PRECONDITION`. A takedown then made valid requests fail, also 6% of
 a region whose mean recall was 0.93. Where half of the queries were refused, the others still had only 0.86 to 0.90.
 
-**Tests.** `tests/test_denied_regions.py`, `tests/test_precise_lists.py`, `tests/test_precise_list_space.py`, `PreciseListsTest`, `ResidualErrorTest`, `RefusesFewQueriesWithALowRecallNearDeniedIds`,
-`DetectsASingleQueryNearDeniedIds`, and an expected failure in `tests/test_known_issues_queries.py`. The denial test of
+**Tests.** `tests/test_denied_regions.py`, `tests/test_precise_lists.py`, `tests/test_precise_list_space.py`, `PreciseListsTest`, `ResidualErrorTest`, `RefusesFewQueriesWithALowRecallNearDeniedIds`
+and `DetectsASingleQueryNearDeniedIds`. The denial test of
 `tests/test_drift.py` now denies a topic's nearest rows, because its earlier case needs no rebuild.

@@ -13,4 +13,4 @@
 **What remains.** With the ids 0, 1, 2 in the index and a column `seller_id`, the file has the bytes of an ordinary list of
 seller ids. Any reader treats the two alike. The ordinary lists are kept.
 
-**Tests.** `IdListTest.IgnoresAPandasRangeFromZeroOnlyBesideAnIdName`; `tests/test_known_issues_input.py` shows the rest.
+**Tests.** `IdListTest.IgnoresAPandasRangeFromZeroOnlyBesideAnIdName`.

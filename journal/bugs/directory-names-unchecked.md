@@ -21,6 +21,5 @@ exports without `items-05-of-12`. An exception for `week` has the same defect: t
 whose copy stopped after two, so any rule that accepts one accepts the other. The refusal therefore stays.
 
 **What remains.** Names such as `shard_id=2-of-3` and `ITEMS_2_OF_3` are not counted, and without a part count a lone marker in a subdirectory (`shard-2/out/_SUCCESS`), in `worker-2` or `batch_2`, or under a parent without selected files is accepted.
-`tests/test_known_issues_input.py` shows the latter and the refusal of the weeks.
 
 **Tests.** `ExportChecksTest.CountsDirectoriesThatStateThePartCount`, `RefusesAShardDirectoryWithAMarkerAndNoVectorFile` and `RefusesToIgnoreThePartitionsOfAColumnThatStartsWithAnUnderscore`.

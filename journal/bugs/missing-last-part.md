@@ -20,4 +20,3 @@ version's size is the only other evidence, and `--allow-shrink` already guards i
 
 **Test.** `ExportChecksTest.RefusesAnExportWithoutAFileThatItsManifestLists` and
 `RefusesTheFilesOfFailedAndOverwrittenDatabricksJobs`; `test_last_part_that_the_parquet_summary_lists_is_required`.
-`tests/test_known_issues_input.py` shows the rest.

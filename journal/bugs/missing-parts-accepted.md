@@ -14,4 +14,4 @@ of Hadoop, Spark and Hive must start at 0, and other counters of five or more di
 **Cost.** Sparse [keys after an unknown word](complete-exports-refused.md), and a series from `part-00001`, now need
 `_SUCCESS` or `--allow-incomplete-export`. A [missing last part](missing-last-part.md) needs other evidence.
 
-**Test.** `ExportChecksTest.RefusesIncompleteExports`; `tests/test_known_issues_input.py` shows what remains.
+**Test.** `ExportChecksTest.RefusesIncompleteExports`.

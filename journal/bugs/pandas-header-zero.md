@@ -13,4 +13,4 @@ removed: the `Series` 1, 2, 3 has the bytes of the list 0, 1, 2, 3, and the manu
 **What remains.** A `Series` saved as `.txt` has the bytes of a text list that starts with 0. Any reader treats the two
 alike, so it misreads one or refuses the other, which is valid by the manual. The ordinary lists are kept.
 
-**Test.** `IdListTest.RefusesAFirstRowThatMayBeTheHeaderOfAnUnnamedSeries`; `tests/test_known_issues_input.py` shows the rest.
+**Test.** `IdListTest.RefusesAFirstRowThatMayBeTheHeaderOfAnUnnamedSeries`.

@@ -51,9 +51,9 @@ The final code published four indexes for four days on the drives of 17, 26 and 
 
 **Cost.** On such drives, versions have fewer copies or coarser precise lists. During a recovery, a rollback may have two replicas.
 
-**Open.** With one or two replicas, standby versions have no replica to give up. If versions with precise lists fill the
-drives, publications are refused until one passes `--discard-rollback-version`. The alternatives are standby versions with a single replica, or other indexes without a
+**Left to the quota.** With one or two replicas, standby versions have no replica to give up, so this fix still refused publications
+once precise lists filled the drives. The quota made both expected failures pass (3aa5731c). The alternatives were standby versions with a single replica, or other indexes without a
 rollback for a day. Both silently weaken a promise, so neither was built. An index that is never built again keeps its precise lists.
 
-**Tests.** `PreciseListSpaceTest`, `PreciseStandbySpaceTest`, `ChoosePreciseListsTest`, the daily builds
+**Tests.** `DriveQuotaTest`, `StandbySpaceTest`, `ChoosePreciseListsTest`, the daily builds
 in `tests/test_precise_list_space.py`.

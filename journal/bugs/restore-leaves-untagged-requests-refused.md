@@ -7,6 +7,6 @@
 **Cause.** That fix unpublishes the tag. Untagged requests then return only to the embedding space that they left, which cannot be compared
 because the store has lost the version.
 
-**Open.** No fix was tried. `publish VERSION --allow-space-change` is the [documented way](../../docs/guides/models.md#change-the-model) to move refused callers.
+**Fix.** The [default tag](../schema-and-default-tag.md) is now stored, and a build after the restore serves its requests again.
 
-**Test.** The expected failure `test_untagged_requests_reach_a_rebuilt_index_that_the_backup_lacks`.
+**Test.** `test_untagged_requests_reach_a_rebuilt_index_that_the_backup_lacks`.

@@ -25,8 +25,8 @@ The embedding field's name alone does not count, since `{"embedding": "word2vec"
 An independent tester of the fix (a model) found archives with a version in their name unchecked, and eight ordinary side files
 refused, such as a zip extracted into another directory. The tests now have them.
 
-**What remains.** Nested integers in another field look like ids, and are skipped with the warning.
-[Tables and tar files](tables-and-tar-files-skipped.md) have their own check.
+**Replaced.** Since 66d08485, a build [reads every file or refuses it by name](../declared-input.md).
+The search had still missed nested integers in another field, and [tables and tar files](tables-and-tar-files-skipped.md).
 
 A compressed member of a zip file was at first matched with its decompressed copy by name. Another tester (a model) showed that one
 `data.jsonl` then covered the members of all directories. Its CRC says nothing about the copy, so such an archive is now refused.
@@ -34,6 +34,4 @@ A compressed member of a zip file was at first matched with its decompressed cop
 **Cost.** `pin` decompresses each copy and reads its original once more, and reads skipped JSON twice. An outdated archive, a
 `.7z` or `.snappy` copy and a JSON matrix of the input's dimension, such as centroids, are now refused.
 
-**Tests.** `tests/test_skipped_files.py`; in `ExportChecksTest`, `SkipsACompressedCopyOnlyIfItsOriginalHasAllOfItsRows`,
-`InspectsCompressedJsonThatDiffersFromItsOriginal`, `RefusesToSkipJsonWithVectorsInStrings` and `RefusesToSkipALongOrTruncatedArrayOfRows`.
-`RefusesCompressedJsonThatCannotBeInspectedWhole` had asserted the bug, and now expects the refusal.
+**Tests.** They were deleted with the search.

@@ -18,8 +18,7 @@ three standard errors of the last one now counts as a hit, and none is replaced.
 
 **Cost.** Until the version is recalibrated, a filtered query with a k below 40 scans its first lists twice, and one that gets a margin takes one more batch.
 
-**Open.** A node of 0.3.0 cannot correct an answer, so during the upgrade a wrong answer is corrected on some routes and not on others. Delaying the
-corrections until the last node is upgraded would only move that change to another moment.
+**Withdrawn.** Computing the answer of 0.3.0 first made answers depend on the node, so be4140a8 removed it. A stored version keeps its rows and its
+recall in a later release, but [not its ids](../../docs/reference/guarantees.md#not-guaranteed).
 
-**Tests.** `test_correct_answers_keep_their_ids_if_the_query_reads_more`, `ALatePageOfFormat3ChangesOnlyIfItMissesTheTarget`,
-`AnswerComparisonTest`, and the expected failure `test_an_answer_exactly_at_the_target_keeps_its_ids`.
+**Tests.** `tests/test_compatibility.py` compares stored versions with exact search.

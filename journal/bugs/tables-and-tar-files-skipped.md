@@ -19,7 +19,7 @@ and a tar file with a table of tags. A file is now refused only after a search o
 **Cost.** A text matrix of the input's dimension, such as centroids, queries or a covariance, is refused, as it is in JSON. So is a copy under
 another name that has further rows or another order of components. One thread reads a copy whole.
 
-**What remains.** These are still skipped with the warning:
+**Replaced.** Since 66d08485, a build [reads every file or refuses it by name](../declared-input.md). Until then, these were skipped with the warning:
 
 - a table or tar file in zip, xz or 7z, for which Arrow has no codec; refusing by name would refuse `labels.csv.zip`;
 - `.fbin` and `.fvecs`, which have no signature, and compressed files inside a tar file;
@@ -30,4 +30,4 @@ another name that has further rows or another order of components. One thread re
 - Parquet in a tar file, unless it has the input's embedding column;
 - a table with the stem of an input file, since a conversion may filter or transform the rows.
 
-**Tests.** `tests/test_skipped_files.py`; `tests/test_known_issues_input.py` shows three open cases.
+**Tests.** They were deleted with the search.

@@ -13,9 +13,9 @@ spaces also read the record before its migration.
 **Tried and removed:** an undo without `--allow-space-change` after 0.3.0 retired the untagged model beside a tag. An independent tester of the
 fix (a model) showed that the callers may have changed their space since, which is not recorded. Release 0.3.0 also needs the option there.
 
-**Open.** Release 0.3.0 keeps no record of a rollback or of the order of several `unpublish` commands, and nothing of a deleted tag. The highest version
-of the default tag, or else of any tag, counts as the last served. If that one was rolled back to another space, the callers are assigned to the
-wrong space. `RequestsStayInTheSpaceOfARollbackBeforeAnUnpublishOfAnEarlierRelease` is an expected failure.
+**Replaced.** Release 0.3.0 keeps no record of a rollback or of the order of several `unpublish` commands, so this inference could choose the wrong
+space. Since 126e3c3a the [default tag](../schema-and-default-tag.md) is stored, and a record that does not determine it refuses untagged requests
+until `set-default` (`RecordMigrationTest.AnUnpublishedTagWithoutALastVersionIsAmbiguous`).
 
 **Cost.** None.
 
