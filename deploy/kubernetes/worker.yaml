@@ -43,7 +43,7 @@ spec:
             - { name: FLASHVEC_CONFIG, value: "/etc/flashvec/cluster.toml:/etc/flashvec/secrets.toml" }
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: CPU_COUNT, valueFrom: { resourceFieldRef: { resource: requests.cpu } } }
-          # 2 GiB for each thread, and some for the process.
+          # 2.25 GiB for each thread, and some for the process.
           resources:
             requests: { cpu: 4, memory: 10Gi }
             limits: { memory: 10Gi }
