@@ -9,10 +9,10 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
-#include "control/compaction/compaction_options.h"
 #include "control/drift/drift_options.h"
 #include "control/fleet/fleet_manager.h"
 #include "control/scheduling/build_options.h"
+#include "control/scheduling/compaction_options.h"
 #include "rpc/security.h"
 #include "storage/objects/object_store.h"
 

@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "control/compaction/compaction_options.h"
+#include "control/scheduling/compaction_options.h"
 #include "flashvec/v1/node_service.pb.h"
 #include "writelog/compaction_state.h"
 

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
-#include "control/compaction/compaction_options.h"
+#include "control/scheduling/compaction_options.h"
 #include "util/clock.h"
 
 namespace flashvec {
