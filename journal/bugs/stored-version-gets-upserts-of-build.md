@@ -14,7 +14,8 @@ A test of the fix found that a build joined the id of one that was still running
 comparison. Only the id of a build that has ended without a version can be joined.
 
 It also found that the first build after a cancelled one could never be published under a stream of inserts, which nothing can verify. Assuming the same
-model would serve the vectors of a model that was tried and cancelled. `unpublish` therefore accepts a tag with such a build, and returns its upserts to the stored version.
+model would serve the vectors of a model that was tried and cancelled. I let `unpublish` return the upserts of such a tag to the stored version. The next test
+showed that writers which still sent the cancelled model then reached that version, so this is undone. **The refusal is open:** one more build with `--no-publish` avoids it.
 
 A third find was that two versions with identical lists shared one delta on a node, and so the upserts of whichever loaded first. The space ids are now part of its key.
 

@@ -36,12 +36,6 @@ uint64_t FindLatestVersion(const pb::IndexRecord& index, const std::string& mode
 
 }  // namespace
 
-bool HasUnregisteredBuild(const pb::IndexRecord& index, std::string_view model_tag) {
-  return std::ranges::any_of(index.build_log(), [&](const pb::BuildLogEntry& build) {
-    return IsUnregisteredFileBuild(index, build) && build.model_tag() == model_tag;
-  });
-}
-
 WriteSchema GetWriteSchema(const pb::VersionRecord& record) {
   const v1::VersionSummary& summary = record.summary();
   WriteSchema schema = {summary.model_tag(), summary.metric(), summary.dimension()};

@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 #include <string>
-#include <string_view>
 
 #include "flashvec/internal/catalog.pb.h"
 #include "writelog/write_record.h"
@@ -19,10 +18,6 @@ namespace flashvec {
 using PendingSchemas = std::map<std::string, WriteSchema, std::less<>>;
 
 PendingSchemas ListPendingSchemas(const pb::IndexRecord& index);
-
-// Whether `model_tag` has a running, failed or cancelled build from files since it was last
-// unpublished.
-bool HasUnregisteredBuild(const pb::IndexRecord& index, std::string_view model_tag);
 
 // Lacks WriteSchema::has_wide_ids.
 WriteSchema GetWriteSchema(const pb::VersionRecord& record);

@@ -58,5 +58,24 @@ TEST_F(OvertakenRebuildTest, DoesNotUndoACompactedReshard) {
               IsError(absl::StatusCode::kFailedPrecondition, "another version replaces"));
 }
 
+TEST_F(OvertakenRebuildTest, DoesNotUndoAReturnToAnOlderRecalibration) {
+  ASSERT_OK(PublishVersion(RegisterVersion({}, /*shard_id=*/1)));
+  pb::VersionRecord recalibration;
+  recalibration.set_recalibrated_version(1);
+  ASSERT_OK(PublishVersion(RegisterVersion(recalibration, /*shard_id=*/1)));
+  pb::VersionRecord rebuild;
+  rebuild.set_rebuilt_version(1);
+  rebuild.set_rebuilt_shard_id(1);
+  rebuild.set_original_version(2);
+  ASSERT_OK(PublishVersion(RegisterVersion(rebuild, /*shard_id=*/2)));
+  rebuild.set_rebuilt_version(3);
+  rebuild.set_rebuilt_shard_id(2);
+  rebuild.set_original_version(3);
+  const uint64_t rebuild_version = RegisterVersion(rebuild, /*shard_id=*/3);
+  index_.mutable_tags()->at("").set_current_version(2);
+  EXPECT_THAT(PublishVersion(rebuild_version),
+              IsError(absl::StatusCode::kFailedPrecondition, "another version replaces"));
+}
+
 }  // namespace
 }  // namespace flashvec

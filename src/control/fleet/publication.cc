@@ -18,7 +18,6 @@
 #include "control/fleet/write_retention.h"
 #include "util/status.h"
 #include "util/status_macros.h"
-#include "writelog/pending_schemas.h"
 
 namespace flashvec {
 namespace {
@@ -351,10 +350,12 @@ bool ServesRebuiltShards(const pb::IndexRecord& index, uint64_t version) {
   // A recalibration has come between the two.
   const pb::VersionRecord& rebuild = index.versions().at(version);
   const pb::VersionRecord& served = index.versions().at(served_version);
-  if (served.sharding_version() != 0 && served.sharding_version() <= rebuild.original_version() &&
-      GetInputVersion(served) == GetInputVersion(rebuild)) {
-    return true;
-  }
+  const auto original = index.versions().find(rebuild.original_version());
+  const uint64_t sharding_version =
+      original != index.versions().end() && original->second.sharding_version() != 0
+          ? original->second.sharding_version()
+          : rebuild.original_version();
+  if (sharding_version != 0 && served.sharding_version() == sharding_version) return true;
   if (served.summary().build_version() != rebuild.rebuilt_version()) {
     return served.compacted_version() != 0 &&
            served.rebuilt_version() == rebuild.rebuilt_version() &&
@@ -886,14 +887,10 @@ absl::Status ChangeDefaultTag(pb::IndexRecord& index, std::string_view model_tag
 
 absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
   const auto entry = index.mutable_tags()->find(model_tag);
-  const bool is_loaded = entry != index.mutable_tags()->end();
-  if (!is_loaded && !HasUnregisteredBuild(index, model_tag)) {
-    return CreateUnknownTagError(index, model_tag);
-  }
+  if (entry == index.mutable_tags()->end()) return CreateUnknownTagError(index, model_tag);
+  CancelPendingVersion(index, entry->second, "its model tag was unpublished");
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.set_last_reserved_version(index.last_reserved_version());
-  if (!is_loaded) return absl::OkStatus();
-  CancelPendingVersion(index, entry->second, "its model tag was unpublished");
   if (const uint64_t version = entry->second.current_version(); version != 0) {
     unpublished.set_last_served_version(version);
   }
