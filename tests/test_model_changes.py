@@ -395,21 +395,23 @@ def test_versions_with_the_same_lists_each_get_their_own_upserts(cluster, stop_w
     assert_vectors(client, "same", new_ids, embed(2, new_ids), model_tag="v2")
 
 
-def test_unpublish_returns_the_upserts_from_a_cancelled_build_to_the_stored_version(
-    cluster, stop_worker
-):
+@pytest.mark.xfail(
+    reason="nothing shows the model of an insert for a cancelled build",
+    raises=AssertionError,
+    strict=True,
+)
+def test_build_keeps_the_inserts_for_a_cancelled_build_of_its_model(cluster, stop_worker):
     build_export(cluster, "returned", IDS, embed(1, IDS), model_tag="v1")
     build_export(cluster, "returned", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
     stop_worker()
     build_export(cluster, "returned", IDS, embed(2, IDS), model_tag="v2", detach=True)
     cluster.run("cancel", "returned", 3)
     cluster.start()
-    cluster.run("unpublish", "returned", model_tag="v2")
     client, new_ids = cluster.connect(), [ROW_COUNT + 100]
     for model in (1, 2):
         client.upsert("returned", new_ids, embed(model, new_ids), model_tag=f"v{model}")
-    build_export(cluster, "returned", IDS, embed(2, IDS), model_tag="v2", as_of_revision=0)
-    assert_vectors(client, "returned", new_ids, embed(2, new_ids), model_tag="v2")
+    options = {"model_tag": "v2", "as_of_revision": 0, "check": False}
+    assert "lacks" not in build_export(cluster, "returned", IDS, embed(2, IDS), **options).stderr
 
 
 def test_overlapping_builds_of_a_new_tag_do_not_share_later_upserts(cluster, stop_worker):
@@ -546,6 +548,15 @@ def test_export_may_begin_between_the_two_upserts_of_a_row(cluster):
     options = {"model_tag": "v2", "as_of_revision": revision, "check": False}
     build = build_export(cluster, "paired", IDS, embed(2, IDS), **options)
     assert "lacks 3 rows, such as id 20," in build.stderr
+
+
+def test_version_from_before_the_upserts_of_its_tag_is_refused_once_the_tag_is_served(cluster):
+    build_export(cluster, "older", IDS, embed(1, IDS), model_tag="v1")
+    build_export(cluster, "older", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+    ids = np.arange(ROW_COUNT + 20)
+    revision = cluster.connect().upsert("older", ids[-20:], embed(1, ids[-20:]), model_tag="v1")
+    build_export(cluster, "older", ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
+    assert "lacks 20 rows" in cluster.run_failing("publish", "older", 2)
 
 
 def test_backfill_before_the_export_hides_no_later_upsert(cluster):

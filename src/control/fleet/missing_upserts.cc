@@ -13,6 +13,7 @@
 
 #include "build/space/space_change.h"
 #include "catalog/records.h"
+#include "control/fleet/build_log.h"
 #include "control/fleet/publication.h"
 #include "index/attributes/attribute_tuple.h"
 #include "storage/objects/version_files.h"
@@ -252,6 +253,15 @@ bool MayMixSpaces(const pb::IndexRecord& index, uint64_t version, uint64_t serve
          !HaveSameKnownSpace(index, version, served_version);
 }
 
+// Whether `record` was never served, and is older than `served`. Writers may then have sent the
+// rows since its export only for another tag.
+bool MayPrecedeUpsertsOfTag(const pb::IndexRecord& index, const pb::VersionRecord& record,
+                            const pb::VersionRecord& served) {
+  const pb::BuildLogEntry* build = FindBuildLogEntry(index, GetInputVersion(record));
+  return index.tags_size() > 1 && GetInputVersion(record) < GetInputVersion(served) &&
+         build != nullptr && build->state() != pb::BuildLogEntry::STATE_PUBLISHED;
+}
+
 bool WasServed(const pb::IndexRecord& index, const std::string& model_tag, uint64_t version) {
   const auto tag = index.tags().find(model_tag);
   const auto unpublished = index.unpublished_tags().find(model_tag);
@@ -333,7 +343,9 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
   const uint64_t served_version = FindCurrentVersion(index, model_tag);
   const pb::VersionRecord* served =
       served_version != 0 ? &index.versions().at(served_version) : nullptr;
-  if (served != nullptr && HasUpsertsOf(record, *served)) return "";
+  const bool has_served_upserts = served != nullptr && HasUpsertsOf(record, *served);
+  const bool compares_tags = served == nullptr || MayPrecedeUpsertsOfTag(index, record, *served);
+  if (has_served_upserts && !compares_tags) return "";
   const bool has_every_vector = served != nullptr && HasVectorsOf(record, *served);
 
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
@@ -346,11 +358,12 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
       ASSIGN_OR_RETURN(needed_revision, ReadExportRevision(store, *served));
     }
   }
-  if (needed_revision < index.trimmed_revision()) {
+  if (needed_revision < index.trimmed_revision() && !has_served_upserts) {
     return DescribeTrimmedWrites(needed_revision) + "; build a newer export";
   }
+  if (compares_tags) scope.vector_revision = GetExportRevision(manifest);
   for (const auto& [other_tag, tag] : index.tags()) {
-    if (served != nullptr || tag.current_version() == 0) continue;
+    if (!compares_tags || other_tag == model_tag || tag.current_version() == 0) continue;
     ASSIGN_OR_RETURN(const uint64_t revision, ReadFirstExportRevision(store, index, other_tag));
     scope.other_tags.push_back({other_tag, revision});
   }
@@ -363,7 +376,6 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
       !scope.schema.ContainsSpace(pending->second.space_id)) {
     return rows +
            ", and the upserts of its tag go to a later build, which may have another model; "
-           "end that with `flashvec unpublish --model-tag` if it has failed or was cancelled, "
            "build a newer export with its --as-of-revision";
   }
   return rows +
