@@ -222,22 +222,25 @@ def test_updates_that_remove_popular_rows_from_a_filter_keep_its_recall(start_cl
     log, queries = np.split(np.float32(random.normal(size=(3200, 32))), [3000])
     stocks = np.int64(random.random(len(base)) < 0.3)
     options = {"k_range": "10:1000", "max_excluded_ids": 0}
-    index = ScoredIndex(cluster, "items", "ip", base, {"stock": stocks}, log, **options)
+    index = ScoredIndex(cluster, "items", "ip", base, {"stock": stocks.copy()}, log, **options)
 
     def measure_recall(k):
         return estimate_recall(*index.count_hits(queries, k, stocks == 1, filter={"stock": 1}))[0]
 
     measure_recall(1000)
     list_count = index.mean_list_count
-    # These updates add as many matches as they remove.
-    ids = random.choice(len(base), 1500, replace=False)
-    stocks[ids] = random.permutation(stocks[ids])
-    index.client.update("items", ids, {"stock": stocks[ids]})
-    assert measure_recall(1000) >= TARGET
-    assert index.mean_list_count < 1.1 * list_count
-
-    popular_ids = np.argsort(-np.linalg.norm(base, axis=1))
-    for ids in np.split(popular_ids[:3600], 4):
+    logged_results = np.argpartition(index.compute_distances(log[:1000]), 100)[:, :100]
+    popular_ids = np.argsort(-np.bincount(logged_results.ravel()), kind="stable")
+    for ids in np.split(popular_ids[:4800], 4):
         stocks[ids] = 0
         index.client.update("items", ids, {"stock": stocks[ids]})
         assert min(measure_recall(100), measure_recall(1000)) >= TARGET
+
+    # These updates add as many matches to those of the build as they remove.
+    ids = random.choice(len(base), 1500, replace=False)
+    stocks[:] = index.attributes["stock"]
+    stocks[ids] = random.permutation(stocks[ids])
+    ids = np.union1d(ids, popular_ids[:4800])
+    index.client.update("items", ids, {"stock": stocks[ids]})
+    assert measure_recall(1000) >= TARGET
+    assert index.mean_list_count < 1.1 * list_count
