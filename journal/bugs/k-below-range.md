@@ -49,6 +49,9 @@ lists instead of about 43 compact ones. Checking the compact codes instead was r
 A version without any precise lists refuses such a k. To keep sampling noise from refusing it on some days, only a build from an export begins to do so, and later versions keep
 the limit while the k stays unproven. Raw lists need neither.
 
+A tester of this fix saw the first compaction after an upgrade move a k with a recall of 0.92 from 20 to 346 lists. Other builds than those from an export therefore move a further k to the
+precise lists only if its measured mean is below the target. A build from an export can still move or refuse a k with 0.91 to 0.93.
+
 **Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. Such a correction
 adds no refusal if all requests below the range together reach the target on average. It
 [keeps every larger k whose own requests reach it](correction-refuses-healthy-k.md). Under about 5% of the traffic, the refusal can take a further correction.

@@ -80,9 +80,9 @@ struct CalibrationAttempt {
   pb::ExclusionLimit missed_request;
   // See DriftCorrection.queries_below_range.
   std::span<const float> queries_below_range;
-  // Without precise lists, the gate refuses a k up to this unless it shows that it reaches the
-  // target. It refuses a larger one only for a significant shortfall.
-  uint32_t max_refusable_unproven_k = 0;
+  // Without a precise tier, the gate restricts a k up to this unless it shows that it reaches the
+  // target. It restricts a larger one only for a measured shortfall.
+  uint32_t unproven_k_limit = 0;
 };
 
 // Returns the next state. `blocks` are the samples of the whole round, in query order. Errors:

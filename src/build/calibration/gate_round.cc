@@ -241,11 +241,13 @@ void RestrictUnprovenKs(Samples samples, int first_curve_index, const Calibratio
     pb::TierLimits& limits = *model.mutable_tier_limits();
     limits.set_min_compact_k(std::max(limits.min_compact_k(), max_k + 1));
   } else if (samples[0]->has_precise_lists()) {
-    model.set_max_unproven_k(std::max(model.max_unproven_k(), max_k));
+    const uint32_t missed_k = FindMaxMissedK(samples, state, first_curve_index, IsMeanRecallBelow);
+    model.set_max_unproven_k(
+        std::max({model.max_unproven_k(), missed_k, std::min(max_k, attempt.unproven_k_limit)}));
   } else {
     pb::RecallReport& report = *state.mutable_report();
     report.set_max_refused_k(
-        std::max(report.max_refused_k(), std::min(max_k, attempt.max_refusable_unproven_k)));
+        std::max(report.max_refused_k(), std::min(max_k, attempt.unproven_k_limit)));
   }
 }
 

@@ -18,7 +18,7 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
   CalibrationAttempt attempt{.is_last = is_last,
                              .can_add_bits = !is_last,
                              .may_add_precise_tier = context.input().may_add_precise_tier(),
-                             .max_refusable_unproven_k = UINT32_MAX};
+                             .unproven_k_limit = UINT32_MAX};
   const bool is_recalibration = spec.has_base_manifest();
   if ((!is_recalibration && !spec.has_rebuilt_manifest()) ||
       state.round() != pb::CALIBRATION_ROUND_GATE) {
@@ -29,7 +29,7 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
                    ReadManifest(context.store(),
                                 is_recalibration ? spec.base_manifest() : spec.rebuilt_manifest()));
   const uint32_t served_refused_k = served.recall_report().max_refused_k();
-  attempt.max_refusable_unproven_k = served_refused_k;
+  attempt.unproven_k_limit = std::max(served_refused_k, served.probe_model().max_unproven_k());
   if (!spec.has_correction()) return FinishCalibrationRound(state, blocks, attempt);
   attempt.can_add_bits |= is_recalibration && spec.correction().may_rebuild() &&
                           served.codec().encoding() != kRawEncoding &&

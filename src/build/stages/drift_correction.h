@@ -11,9 +11,9 @@
 namespace flashvec {
 
 // Like FinishCalibrationRound, for the task of `context`. Only a build from an export begins to
-// refuse a k for lack of evidence. No operator sees the result of a DriftCorrection, so its report
-// keeps the served version's limits below the range of k. A limit of the gate replaces one only if
-// the mean of the audited requests missed the target and no bits can be added.
+// restrict a k for lack of evidence. No operator sees the result of a DriftCorrection, so its
+// report keeps the served version's limits below the range of k. A limit of the gate replaces one
+// only if the mean of the audited requests missed the target and no bits can be added.
 absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
     const TaskContext& context, const pb::CalibrationState& state,
     std::span<const pb::CalibrationSamples> blocks);
