@@ -31,13 +31,13 @@ for queries, the leader leaves c (u / (1 - u))² times the time of a write befor
 | 1 | Nice 10 | 234 | 35,000 |
 | 1 | Idle | 241 | 24,000 |
 | 3 | Normal | 263 | 37,000 |
-| 3 | Nice 10 | 75, 40 | 43,000, 46,000 |
+| **3** | **Nice 10** | **75, 40** | 43,000, 46,000 |
 | 3 | Nice 10 with a slice of 0.1 ms | 8, 92 | 40,000, 37,000 |
-| **3** | **Idle** | **0, 1** | 43,000, 44,000 |
+| 3 | Idle | 0, 1 | 43,000, 44,000 |
 
-I expected nice 10 to suffice, and preferred it because it cannot starve. The scheduler probably counts only a CPU with idle-priority work as free when it wakes a serving thread.
-An idle thread gets 0.3% of a saturated core, and an unprivileged one cannot raise its priority, so the node would become stale. It therefore applies one row at a time, and
-after 0.25 s the calling thread continues with the next row.
+Idle priority protects the queries best, probably because the scheduler counts such a CPU as free when it wakes a serving thread. I chose it first, and the cycles below used it.
+But it gets 0.3% of a saturated core, and an unprivileged thread cannot raise its priority, so [writes stayed invisible for seconds](bugs/writes-take-cpu-from-queries.md) beside other processes.
+The node uses nice 10, applies one row at a time, and after 0.25 s continues with the next row on the calling thread.
 
 The first version of the pacing also counted the deltas that are only reserved for running compactions. With a standby, it then admitted 1,300 to 2,500 upserts/s.
 

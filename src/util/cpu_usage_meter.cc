@@ -1,18 +1,7 @@
 #include "util/cpu_usage_meter.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <cstdint>
-#include <fstream>
-#include <string>
-#include <string_view>
 #include <utility>
-#include <vector>
-
-#include <absl/log/check.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 
 #include "util/parallel.h"
 
@@ -21,9 +10,6 @@ namespace {
 
 // Older usage decays with this time constant.
 constexpr double kAveragingSeconds = 0.5;
-constexpr std::string_view kCpuPrefix = "cpu";
-// The columns `idle` and `iowait`.
-constexpr size_t kIdleColumns[] = {4, 5};
 
 }  // namespace
 
@@ -44,29 +30,6 @@ Duration SumCpuClocks(std::span<const clockid_t> clocks) {
   Duration sum{};
   for (const clockid_t clock : clocks) sum += ReadCpuClock(clock);
   return sum;
-}
-
-Duration ReadIdleTime() {
-  cpu_set_t cpus;
-  PCHECK(sched_getaffinity(0, sizeof(cpus), &cpus) == 0);
-  std::ifstream statistics("/proc/stat");
-  return ParseIdleTime(statistics, cpus);
-}
-
-Duration ParseIdleTime(std::istream& statistics, const cpu_set_t& cpus) {
-  uint64_t tick_count = 0;
-  for (std::string line; std::getline(statistics, line) && line.starts_with(kCpuPrefix);) {
-    const std::vector<std::string_view> columns = absl::StrSplit(line, ' ');
-    size_t cpu = 0;
-    if (!absl::SimpleAtoi(columns[0].substr(kCpuPrefix.size()), &cpu) || !CPU_ISSET(cpu, &cpus)) {
-      continue;
-    }
-    for (const size_t column : kIdleColumns) {
-      uint64_t ticks = 0;
-      if (column < columns.size() && absl::SimpleAtoi(columns[column], &ticks)) tick_count += ticks;
-    }
-  }
-  return FromSeconds(static_cast<double>(tick_count) / static_cast<double>(sysconf(_SC_CLK_TCK)));
 }
 
 }  // namespace flashvec

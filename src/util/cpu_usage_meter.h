@@ -1,10 +1,7 @@
 #pragma once
 
-#include <sched.h>
-
 #include <ctime>
 #include <functional>
-#include <istream>
 #include <span>
 
 #include "util/clock.h"
@@ -29,10 +26,5 @@ class CpuUsageMeter {
 };
 
 Duration SumCpuClocks(std::span<const clockid_t> clocks);
-
-// For how long the CPUs that the calling thread may use have had no work from any process.
-Duration ReadIdleTime();
-// The same from the text of /proc/stat.
-Duration ParseIdleTime(std::istream& statistics, const cpu_set_t& cpus);
 
 }  // namespace flashvec

@@ -84,9 +84,8 @@ class LogFollower {
   // running call.
   virtual void SetMemoryBudget(WriteMemoryBudget* budget) = 0;
 
-  // Whether writes would delay queries, and the CPUs have had time for idle-priority work. Does not
-  // block.
-  virtual bool ShouldApplyAtIdlePriority() const { return false; }
+  // Whether writes would delay queries. Does not block.
+  virtual bool ShouldApplyAtLowPriority() const { return false; }
 };
 
 }  // namespace flashvec

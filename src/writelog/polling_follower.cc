@@ -31,10 +31,8 @@ constexpr double kInitialSecondsPerByte = 20e-9;
 // Of one log, and of all logs if only subscriptions that are catching up need the segments.
 constexpr size_t kMaxReceivedBytes = size_t{128} << 20;
 constexpr uint64_t kMaxAppliedRowCount = 10'000;
-// Below the first share of the CPUs, queries find a free one. Below the second, an idle-priority
-// thread could wait for seconds, whichever process uses them.
+// Below this share of the CPUs, queries find a free one.
 constexpr double kMinQueryCpuShare = 0.2;
-constexpr double kMinIdleCpuShare = 0.1;
 constexpr size_t kStoreThreadCount = 16;
 
 uint64_t CountRows(const Segment& segment) {
@@ -307,8 +305,7 @@ pb::FollowerLoad PollingFollower::MeasureLoad() {
   load.set_follower_id(follower_id_);
   load.set_thread_count(reported_thread_count_);
   load.set_query_cpu_share(query_usage_.MeasureShare());
-  should_apply_at_idle_priority_ =
-      load.query_cpu_share() >= kMinQueryCpuShare && idle_usage_.MeasureShare() >= kMinIdleCpuShare;
+  should_apply_at_low_priority_ = load.query_cpu_share() >= kMinQueryCpuShare;
   const std::lock_guard lock(mutex_);
   for (const auto& [index, log] : logs_) {
     for (const std::shared_ptr<Subscription>& subscription : log.subscriptions) {

@@ -41,7 +41,7 @@ class PollingFollower final : public LogFollower {
   std::unique_ptr<LogSubscription> Subscribe(SubscriptionOptions options) override;
   void SetWriteRefusal(const std::string& index, std::string reason) override;
   void SetMemoryBudget(WriteMemoryBudget* budget) override { reporter_.SetMemoryBudget(budget); }
-  bool ShouldApplyAtIdlePriority() const override { return should_apply_at_idle_priority_; }
+  bool ShouldApplyAtLowPriority() const override { return should_apply_at_low_priority_; }
 
   // Reads the head from the store, and makes sure that all nodes learn of it. Blocks.
   absl::StatusOr<uint64_t> ReadHeadRevision(const std::string& index);
@@ -140,8 +140,7 @@ class PollingFollower final : public LogFollower {
 
   // Used only by MeasureLoad.
   CpuUsageMeter query_usage_;
-  CpuUsageMeter idle_usage_{ReadIdleTime};
-  std::atomic<bool> should_apply_at_idle_priority_ = false;
+  std::atomic<bool> should_apply_at_low_priority_ = false;
 
   LoadReporter reporter_;
   // Separate pools, so that a stalled store delays no segment from the leader.

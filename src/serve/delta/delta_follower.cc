@@ -9,11 +9,11 @@
 namespace flashvec {
 namespace {
 
-// Of the idle priority for one batch of records. The first keeps writes visible within a second.
-constexpr Duration kIdleTimeout = std::chrono::milliseconds(250);
-constexpr Duration kReplayIdleTimeout = std::chrono::seconds(2);
+// For one batch of records. The first keeps writes visible within a second.
+constexpr Duration kLowPriorityTimeout = std::chrono::milliseconds(250);
+constexpr Duration kReplayLowPriorityTimeout = std::chrono::seconds(2);
 // A smaller write takes less time than a scheduler slice, and is not worth a thread.
-constexpr size_t kMinIdleRowCount = 100;
+constexpr size_t kMinLowPriorityRowCount = 100;
 
 }  // namespace
 
@@ -86,23 +86,24 @@ void DeltaFollower::FinishChange(std::unique_lock<std::mutex> writer_lock) {
   callbacks_.on_state_change();
 }
 
-TimePoint DeltaFollower::ChooseIdleDeadline() const {
-  if (!log_.ShouldApplyAtIdlePriority()) return TimePoint::min();
+TimePoint DeltaFollower::ChooseLowPriorityDeadline() const {
+  if (!log_.ShouldApplyAtLowPriority()) return TimePoint::min();
   const LogSubscription* subscription = published_subscription_;
   const bool is_replaying = subscription == nullptr || !subscription->HasCaughtUp();
-  return Clock::now() + (is_replaying ? kReplayIdleTimeout : kIdleTimeout);
+  return Clock::now() + (is_replaying ? kReplayLowPriorityTimeout : kLowPriorityTimeout);
 }
 
 void DeltaFollower::ApplyRecords(std::span<const pb::WriteRecord* const> records) {
   std::unique_lock writer_lock(writer_mutex_);
-  const TimePoint idle_deadline = ChooseIdleDeadline();
+  const TimePoint low_priority_deadline = ChooseLowPriorityDeadline();
   for (const pb::WriteRecord* record : records) {
     if (is_stopped_) return;
     if (TryMoveShards()) break;
     ProjectedWrite write = ProjectRecord(*record, schema_);
     const WriteCost cost = EstimateWriteCost(*record, /*ignores_vectors=*/write.vectors.empty());
-    const bool is_large = write.ids.size() >= kMinIdleRowCount;
-    delta_.ApplyWrite(std::move(write), Clock::now(), is_large ? idle_deadline : TimePoint::min());
+    const bool is_large = write.ids.size() >= kMinLowPriorityRowCount;
+    delta_.ApplyWrite(std::move(write), Clock::now(),
+                      is_large ? low_priority_deadline : TimePoint::min());
     const std::lock_guard lock(mutex_);
     costs_.AddWrite(record->revision(), cost);
   }

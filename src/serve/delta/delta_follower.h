@@ -87,7 +87,7 @@ class DeltaFollower {
 
  private:
   void ApplyRecords(std::span<const pb::WriteRecord* const> records);
-  TimePoint ChooseIdleDeadline() const;
+  TimePoint ChooseLowPriorityDeadline() const;
   // Requires `writer_mutex_`. Returns whether the target has the rows.
   bool TryMoveShards();
   void FinishChange(std::unique_lock<std::mutex> writer_lock);

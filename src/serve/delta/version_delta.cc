@@ -9,7 +9,7 @@
 
 #include "index/attributes/attribute_tuple.h"
 #include "index/id_index/row_record.h"
-#include "util/idle_thread.h"
+#include "util/low_priority.h"
 
 namespace flashvec {
 namespace {
@@ -91,7 +91,8 @@ VersionDelta::VersionDelta(Codec codec, uint64_t base_revision, uint32_t shard_c
   Publish();
 }
 
-void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now, TimePoint idle_deadline) {
+void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now,
+                              TimePoint low_priority_deadline) {
   state_.revision = write.revision;
   for (std::string_view tuples = write.tuples; !tuples.empty() && !has_only_shard_rows_;) {
     for (const uint32_t column : write.columns) {
@@ -99,11 +100,11 @@ void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now, TimePoint idl
     }
   }
   if (write.kind == pb::WRITE_KIND_UPSERT) {
-    ApplyUpsert(write, idle_deadline);
+    ApplyUpsert(write, low_priority_deadline);
   } else if (write.kind == pb::WRITE_KIND_UPDATE) {
-    ApplyUpdate(write, idle_deadline);
+    ApplyUpdate(write, low_priority_deadline);
   } else {
-    RunStepsBehindQueries(write.ids.size(), idle_deadline,
+    RunStepsAtLowPriority(write.ids.size(), low_priority_deadline,
                           [&](size_t row) { HideId(write.ids[row], /*gets_new_row=*/false); });
   }
   for (auto& [number, shard] : shards_) {
@@ -117,14 +118,14 @@ void VersionDelta::ApplyWrite(ProjectedWrite write, TimePoint now, TimePoint idl
   hidden_counts_[write.revision] = state_.hidden_count;
 }
 
-void VersionDelta::ApplyUpdate(const ProjectedWrite& write, TimePoint idle_deadline) {
+void VersionDelta::ApplyUpdate(const ProjectedWrite& write, TimePoint low_priority_deadline) {
   for (const uint32_t column : write.columns) {
     if (updates_[column] != nullptr || has_only_shard_rows_) continue;
     updates_[column] =
         std::make_unique<ColumnUpdateWriter>(codec_.ToProto().attributes(static_cast<int>(column)));
   }
   std::string_view tuples = write.tuples;
-  RunStepsBehindQueries(write.ids.size(), idle_deadline, [&](size_t row) {
+  RunStepsAtLowPriority(write.ids.size(), low_priority_deadline, [&](size_t row) {
     const uint64_t id = write.ids[row];
     const uint32_t state = id_states_.table().FindValue(id);
     for (const uint32_t column : write.columns) {
@@ -141,12 +142,12 @@ void VersionDelta::ApplyUpdate(const ProjectedWrite& write, TimePoint idle_deadl
   });
 }
 
-void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint idle_deadline) {
+void VersionDelta::ApplyUpsert(ProjectedWrite& write, TimePoint low_priority_deadline) {
   state_.has_signed_ids |= write.has_signed_ids;
   const std::span<const float> origin = codec_.ToProto().center();
   std::span<float> vectors = write.vectors;
   std::string_view tuples = write.tuples;
-  RunStepsBehindQueries(write.ids.size(), idle_deadline, [&](size_t row) {
+  RunStepsAtLowPriority(write.ids.size(), low_priority_deadline, [&](size_t row) {
     const uint64_t id = write.ids[row];
     std::string_view tuple = tuples;
     for (size_t i = 0; i < write.columns.size(); ++i) ConsumeKey(tuples);

@@ -90,8 +90,9 @@ class VersionDelta {
                bool has_only_shard_rows = false);
 
   // Revisions ascend. Readers see the write after the next Publish. Its rows are applied at idle
-  // priority until `idle_deadline`.
-  void ApplyWrite(ProjectedWrite write, TimePoint now, TimePoint idle_deadline = TimePoint::min());
+  // priority until `low_priority_deadline`.
+  void ApplyWrite(ProjectedWrite write, TimePoint now,
+                  TimePoint low_priority_deadline = TimePoint::min());
   // The default `time` withdraws all earlier snapshots.
   void Publish(TimePoint time = TimePoint::min());
   // Both publish. The first takes all shards from `source`, which has applied the same writes. The
@@ -134,8 +135,8 @@ class VersionDelta {
     bool is_changed = false;
   };
 
-  void ApplyUpdate(const ProjectedWrite& write, TimePoint idle_deadline);
-  void ApplyUpsert(ProjectedWrite& write, TimePoint idle_deadline);
+  void ApplyUpdate(const ProjectedWrite& write, TimePoint low_priority_deadline);
+  void ApplyUpsert(ProjectedWrite& write, TimePoint low_priority_deadline);
   // Removes the row of `id`, whether it is in the lists or written.
   void HideId(uint64_t id, bool gets_new_row);
   Shard* FindLocalShard(uint64_t id);
