@@ -25,7 +25,8 @@ class Channel {
   virtual ~Channel() = default;
 
   // Serializes `request` and runs `on_reply` exactly once, unless the call is cancelled. During a
-  // connection attempt the call waits for its outcome; between attempts it fails without delay.
+  // connection attempt the call waits for its outcome; between attempts it starts one, or fails
+  // without delay if the last has only just failed.
   // The request is written before Call returns, unless an earlier write is still in progress;
   // frames that accumulate meanwhile share one system call.
   virtual CallId Call(MethodNumber method, const google::protobuf::MessageLite& request,
@@ -47,6 +48,7 @@ class Channel {
   // How long the server has sent nothing while it owed an answer to a call, a cancellation or a
   // ping; zero if it owes none. A slow call does not imply a dead server, but an unanswered ping
   // does, so call Ping when this exceeds a round trip and suspect the server if it keeps growing.
+  // A refused connection counts as an answer.
   virtual Duration GetSilenceDuration(TimePoint now) const = 0;
 
   // The load word of the latest reply or pong.

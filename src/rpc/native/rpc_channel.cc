@@ -104,6 +104,7 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   // Set until `link_` has a socket.
   std::shared_ptr<TcpConnector> connector_;
   absl::Status disconnect_reason_;
+  TimePoint disconnect_time_;
   bool is_connected_ = false;
 
   absl::flat_hash_map<CallId, ReplyCallback> calls_;
@@ -155,6 +156,8 @@ class RpcChannel::Session::Link : public Connection {
 };
 
 void RpcChannel::Session::Connect() {
+  // Cancels the scheduled attempt, if a call has preempted it.
+  ++timer_generation_;
   std::optional<asio::ssl::context>& tls_context = security_->tls().client_context;
   link_ = std::make_shared<Link>(shared_from_this(), tls_context ? &*tls_context : nullptr);
   link_->SendFrame({.type = FrameType::kHello, .method = kProgressFlag},
@@ -171,6 +174,7 @@ void RpcChannel::Session::Connect() {
     Schedule(options_.connect_timeout, &Session::FailConnectionAttempt);
   };
   const auto start_link = [this](absl::StatusOr<tcp::socket> socket) {
+    if (connector_->WereAllAddressesRefused()) silence_start_.reset();
     // A reply callback may destroy the channel.
     if (!socket.ok()) return shared_from_this()->Disconnect(socket.status());
     connector_ = nullptr;
@@ -201,6 +205,8 @@ void RpcChannel::Session::Schedule(Duration delay, void (Session::*action)()) {
 
 CallId RpcChannel::Session::Call(MethodNumber method, const google::protobuf::MessageLite& request,
                                  ReplyCallback on_reply) {
+  // The server may have restarted during the backoff.
+  if (!link_ && Clock::now() - disconnect_time_ >= options_.min_reconnect_delay) Connect();
   const CallId id = ++last_call_id_;
   calls_.emplace(id, std::move(on_reply));
   const FrameHeader header{.type = FrameType::kRequest, .method = method, .call_id = id};
@@ -312,6 +318,7 @@ void RpcChannel::Session::CheckKeepalive() {
 
 void RpcChannel::Session::Disconnect(const absl::Status& reason) {
   disconnect_reason_ = AddContext(reason, address_);
+  disconnect_time_ = Clock::now();
   std::exchange(link_, nullptr)->Close(disconnect_reason_);
   connector_ = nullptr;
   queued_requests_.clear();

@@ -22,7 +22,8 @@ struct RpcChannelOptions {
   ConnectionLimits limits;
   // For TCP, TLS and the token check together. Name resolution has the system's timeouts.
   Duration connect_timeout = std::chrono::seconds(2);
-  // The delay before a reconnection doubles from the first value to the second.
+  // The delay before a reconnection doubles from the first value to the second. A call
+  // ends the delay once the first value has elapsed.
   Duration min_reconnect_delay = std::chrono::milliseconds(10);
   Duration max_reconnect_delay = std::chrono::milliseconds(250);
   // A server that has sent nothing for this long is pinged, and its connection is replaced after

@@ -125,6 +125,7 @@ void TcpConnector::ConnectToNextAddress() {
                        [weak_self = weak_from_this(), &socket](const asio::error_code& error) {
                          const std::shared_ptr<TcpConnector> self = weak_self.lock();
                          if (self == nullptr) return;
+                         self->refusal_count_ += error == asio::error::connection_refused;
                          if (!error) {
                            self->ReportResult(std::move(socket));
                          } else if (++self->failure_count_ == self->addresses_.size()) {

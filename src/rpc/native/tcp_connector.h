@@ -41,6 +41,10 @@ class TcpConnector : public std::enable_shared_from_this<TcpConnector> {
 
   void Start(HostResolver resolve_host = ResolveHost);
 
+  bool WereAllAddressesRefused() const {
+    return !addresses_.empty() && refusal_count_ == addresses_.size();
+  }
+
  private:
   void PollLookup();
   void ConnectToAddresses(IpAddresses addresses);
@@ -58,6 +62,8 @@ class TcpConnector : public std::enable_shared_from_this<TcpConnector> {
   // One for each address that has been tried.
   std::deque<asio::ip::tcp::socket> sockets_;
   size_t failure_count_ = 0;
+  // The failures with ECONNREFUSED.
+  size_t refusal_count_ = 0;
 };
 
 }  // namespace flashvec

@@ -242,6 +242,34 @@ TEST_F(TransportTest, FailsPendingCallsAndReconnectsAfterARestart) {
   }
 }
 
+TEST_F(TransportTest, CallDuringTheBackoffReachesARestartedServer) {
+  channel_options_.min_reconnect_delay = milliseconds(100);
+  const auto channel = Connect();
+  EXPECT_THAT(Call(*channel, kEcho), IsError(StatusCode::kUnavailable, "refused"));
+  StartServer();
+  // The client's event loop is not running, so the scheduled attempt cannot precede the call.
+  std::this_thread::sleep_for(channel_options_.min_reconnect_delay);
+  EXPECT_OK(Call(*channel, kEcho));
+  EXPECT_EQ(server_->GetConnectionCount(), 1);
+}
+
+TEST_F(TransportTest, CallStartsNoConnectionAttemptWithinTheMinimumDelay) {
+  channel_options_.min_reconnect_delay = std::chrono::hours(1);
+  channel_options_.max_reconnect_delay = std::chrono::hours(1);
+  const auto channel = Connect();
+  EXPECT_THAT(Call(*channel, kEcho), IsError(StatusCode::kUnavailable, "refused"));
+  StartServer();
+  EXPECT_THAT(Call(*channel, kEcho), IsError(StatusCode::kUnavailable, "refused"));
+}
+
+TEST_F(TransportTest, RefusedConnectionEndsTheSilence) {
+  channel_options_.min_reconnect_delay = std::chrono::hours(1);
+  channel_options_.max_reconnect_delay = std::chrono::hours(1);
+  const auto channel = Connect();
+  EXPECT_THAT(Call(*channel, kEcho), IsError(StatusCode::kUnavailable, "refused"));
+  EXPECT_EQ(channel->GetSilenceDuration(Clock::now() + std::chrono::hours(1)), Duration::zero());
+}
+
 TEST_F(TransportTest, CallbackMayDestroyTheChannel) {
   StartServer();
   auto channel = Connect();
