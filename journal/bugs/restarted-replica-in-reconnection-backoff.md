@@ -20,5 +20,5 @@ connection to each, and a channel that gets calls tries up to 100 connections pe
 scheduled attempt succeeds.
 
 **Tests.** `TransportTest.CallDuringTheBackoffReachesARestartedServer` and `RefusedConnectionEndsTheSilence` fail without the fix.
-`CallStartsNoConnectionAttemptWithinTheMinimumDelay` checks the rate limit. The ring test failed in 6 of 12 runs before and in 0 of 36 after,
-on a machine whose load differed between the two.
+`CallStartsNoConnectionAttemptWithinTheMinimumDelay` checks the rate limit. In alternating batches, the ring test failed in 10 of 24 runs without the
+fix and in 0 of 24 with it. It also passed 36 runs under a higher load.
