@@ -26,6 +26,9 @@ constexpr double kMaxMissingShare = 0.1;
 // Queries that wait for the scores of a failed shard must not keep all others from starting.
 constexpr Duration kMaxScoringReservation = std::chrono::milliseconds(50);
 
+// A node refuses further replies while a caller has three messages of the largest size to read.
+constexpr size_t kMaxPendingMessageCount = 2;
+
 // The results of one bundle fit in a message with their statistics and group keys. If their other
 // attributes do not, the query looks those up instead.
 size_t GetMaxBundleResultCount(const Query& query) {
@@ -194,8 +197,13 @@ Task<absl::Status> QueryExecutor::RunShardTasks() {
   }
 
   // The requests leave before the local work starts, and a refusal among them cancels that work.
+  DeadlineSemaphore pending_results(context_.loop,
+                                    kMaxPendingMessageCount * GetMaxBundleResultCount(query_));
   std::vector<Task<absl::Status>> runs;
-  for (const TaskBundle& bundle : remote_bundles) runs.push_back(RunRemotely(bundle));
+  for (const TaskBundle& bundle : remote_bundles) {
+    runs.push_back(has_slices ? RunRemotelyWithPermit(bundle, pending_results)
+                              : RunRemotely(bundle));
+  }
   if (IsScanning()) {
     runs.push_back(RunLocalScans(local_bundles, std::move(divisions)));
   } else {
@@ -240,6 +248,18 @@ Task<absl::Status> QueryExecutor::ScoreLocally(ShardTask& task) {
 Task<> QueryExecutor::ReleaseTicketAfterDelay() {
   co_await context_.loop.SleepFor(kMaxScoringReservation);
   ticket_.ReleaseBytes();
+}
+
+Task<absl::Status> QueryExecutor::RunRemotelyWithPermit(const TaskBundle& bundle,
+                                                        DeadlineSemaphore& pending_results) {
+  size_t result_count = 0;
+  for (const ShardTask* task : bundle) result_count += task->limit;
+  DeadlineSemaphore::Permit permit(pending_results,
+                                   std::min(result_count, GetMaxBundleResultCount(query_)));
+  if (!co_await permit.AcquireUntil(query_.deadline)) {
+    co_return absl::DeadlineExceededError("the deadline passed behind the query's other responses");
+  }
+  co_return co_await RunRemotely(bundle);
 }
 
 Task<absl::Status> QueryExecutor::RunRemotely(const TaskBundle& bundle) {

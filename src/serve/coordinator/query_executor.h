@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "dispatch/async/deadline_semaphore.h"
 #include "dispatch/time_slice.h"
 #include "index/query/request_plan.h"
 #include "serve/coordinator/query.h"
@@ -44,6 +45,9 @@ class QueryExecutor {
   void UpdateComputationTime();
   void AddToBundle(ShardTask& task, size_t max_result_count, TaskBundles& bundles) const;
   Task<absl::Status> RunRemotely(const TaskBundle& bundle);
+  // First acquires a unit of `pending_results` for each result that `bundle` may return.
+  Task<absl::Status> RunRemotelyWithPermit(const TaskBundle& bundle,
+                                           DeadlineSemaphore& pending_results);
   Task<absl::Status> ScoreLocally(ShardTask& task);
   // Returns a division for each of `bundles`, and starts the ticket with the remaining bytes.
   absl::StatusOr<std::vector<ScanDivision>> AdmitLocalScans(const TaskBundles& bundles);
