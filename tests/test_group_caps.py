@@ -5,6 +5,7 @@ import collections
 import numpy as np
 import pytest
 
+from harness import write_matrix
 from harness.exports import build_export
 
 ROW_COUNT = 270_000
@@ -69,3 +70,34 @@ def test_updates_to_new_values_do_not_fail_a_search(client):
     countries[[100, 101, 102, 103]] = ["it", None, None, None]
     client.update("capped", [100, 101, 102, 103], {"country": ["it", None, None, None]})
     check_searches(client, "country", countries)
+
+
+def test_one_round_below_the_target_does_not_refuse_the_search(start_cluster):
+    cluster = start_cluster(nodes=1, replicas=1, settings={"node.queries_per_recall_audit": 0})
+    model = np.random.default_rng(0)
+    centers, basis = model.normal(size=(64, 12)), model.normal(size=(12, 32)) / 12**0.5
+
+    def draw_vectors(row_count, seed):
+        random = np.random.default_rng(seed)
+        latent = random.choice(centers, row_count) + 0.6 * random.normal(size=(row_count, 12))
+        return np.float32(latent @ basis + 0.05 * random.normal(size=(row_count, 32)))
+
+    noise = 0.01 * np.random.default_rng(5).normal(size=(40_000, 32))
+    rows = np.float32(draw_vectors(2000, 1).repeat(20, 0) + noise)
+    topics = np.argmin([((rows - center) ** 2).sum(1) for center in draw_vectors(20, 9)], axis=0)
+    queries, logged_queries = np.split(draw_vectors(1600, 2), [100])
+    write_matrix(log_path := cluster.directory / "log.fbin", logged_queries)
+    options = {"k_range": "100:100", "max_excluded_ids": 0, "no_precise_lists": True}
+    ids = np.arange(len(rows))
+    build_export(
+        cluster, "items", ids, rows, {"topic": topics}, queries=log_path, encoding=None, **options
+    )
+    results = cluster.connect().search_batch(
+        "items", queries, 100, group_by="topic", max_per_group=2, timeout=60
+    )
+    hits = []
+    for query, result in zip(queries, results, strict=True):
+        order = np.argsort(((rows - query) ** 2).sum(1))
+        expected_ids = np.concatenate([order[topics[order] == topic][:2] for topic in range(20)])
+        hits.append(np.isin(expected_ids, result.ids).mean())
+    assert np.mean(hits) >= 0.9

@@ -12,3 +12,7 @@ groups would not have sufficed, because one distant row with a new value still n
 **Cost.** Such a search takes a further batch of reads for each round, and is not audited.
 
 **Test.** `test_group_caps.py`.
+
+**A regression.** An independent test found that 58% of the capped searches among near duplicates, without precise lists, were refused at a real recall of 0.92. Each round was
+judged alone, although it may supply only two rows of the answer. A round below the target now discards the rounds, and one search decides as before.
+`test_one_round_below_the_target_does_not_refuse_the_search` shows it.

@@ -37,14 +37,17 @@ Duration EstimateStartTime(const v1::SearchRequest& request) {
 }
 
 absl::Status StartNextRound(const RequestPlan& plan, Query& query) {
-  RETURN_IF_ERROR(CheckEstimatedRecall(plan, query));
-  if (query.full_groups.AddRound(plan, query.attribute_columns.size(), query.request)) {
-    ASSIGN_OR_RETURN(query.filter, query.pinned.CompileFilter(query.request.filter()));
-    query.updated_rows = nullptr;
-  } else {
-    query.may_be_partial = false;
-  }
   query.needs_next_round = true;
+  // The estimate of a round may rest on a few of the answer's rows, so one search must decide.
+  if (plan.IsBelowTarget()) {
+    query.full_groups.DiscardRounds(query.request);
+    query.may_be_partial = false;
+  } else if (!query.full_groups.AddRound(plan, query.attribute_columns.size(), query.request)) {
+    query.may_be_partial = false;
+    return absl::OkStatus();
+  }
+  query.updated_rows = nullptr;
+  ASSIGN_OR_RETURN(query.filter, query.pinned.CompileFilter(query.request.filter()));
   return absl::OkStatus();
 }
 
@@ -201,7 +204,9 @@ Task<absl::Status> Coordinator::ExecutePlan(Query& query, bool may_forward) {
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(CheckDepthLimit(*plan, query));
-  if (plan->is_partial()) co_return StartNextRound(*plan, query);
+  if (plan->is_partial() || (plan->IsBelowTarget() && query.full_groups.row_count() > 0)) {
+    co_return StartNextRound(*plan, query);
+  }
   CO_RETURN_IF_ERROR(co_await executor.WriteResponse());
   if (plan->IsBelowTarget()) context_.counters.RecordEvent(Event::kImpreciseAnswer);
   // The client spreads the region's queries over its candidates, so each one stands for that many.

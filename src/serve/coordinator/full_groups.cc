@@ -47,11 +47,19 @@ bool FullGroups::AddRound(const RequestPlan& plan, size_t column_count,
     }
   }
   scanned_list_count_ += plan.CountScannedLists();
-  is_below_target_ |= plan.IsBelowTarget();
   return true;
 }
 
+void FullGroups::DiscardRounds(v1::SearchRequest& request) {
+  if (rows_.empty()) return;
+  request.mutable_filter()->mutable_conditions()->RemoveLast();
+  if (request.filter().ByteSizeLong() == 0) request.clear_filter();
+  rows_.clear();
+  keys_.clear();
+}
+
 void FullGroups::MergeInto(v1::SearchResponse& response) const {
+  response.mutable_cost()->set_lists_scanned(response.cost().lists_scanned() + scanned_list_count_);
   if (rows_.empty()) return;
   std::vector<Neighbor> rows = rows_;
   for (int i = 0; i < response.ids_size(); ++i) {
@@ -64,8 +72,6 @@ void FullGroups::MergeInto(v1::SearchResponse& response) const {
     response.add_ids(id);
     response.add_distances(distance);
   }
-  response.mutable_cost()->set_lists_scanned(response.cost().lists_scanned() + scanned_list_count_);
-  response.set_is_below_target(response.is_below_target() || is_below_target_);
 }
 
 const std::vector<std::string>* FullGroups::FindKeys(uint64_t id) const {

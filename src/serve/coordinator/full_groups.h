@@ -24,6 +24,8 @@ class FullGroups {
   // keys, and adds a condition to the filter of `request` that omits those groups. Returns false,
   // and changes nothing, if there are none or the filter would exceed its limits.
   bool AddRound(const RequestPlan& plan, size_t column_count, v1::SearchRequest& request);
+  // Undoes every AddRound, but keeps their cost.
+  void DiscardRounds(v1::SearchRequest& request);
 
   // Adds the kept rows and their cost to the `response` of the last round, without attributes.
   void MergeInto(v1::SearchResponse& response) const;
@@ -34,7 +36,6 @@ class FullGroups {
   std::vector<Neighbor> rows_;
   absl::flat_hash_map<uint64_t, std::vector<std::string>> keys_;
   size_t scanned_list_count_ = 0;
-  bool is_below_target_ = false;
 };
 
 }  // namespace flashvec
