@@ -419,3 +419,9 @@ drops the served index before it builds the references.
 The second run, at 11bc58b3, had that change. Every answer matched its reference, and again no counted query failed in those 36 rounds. It still
 failed, with **one `deadline` violation** in about 600,000 searches: a plain gRPC call to a cut-off node got the library's own `DEADLINE_EXCEEDED`
 0.59 s late, as at 8ffabd8. No flashvec code runs on that path, and the cause is still not traced. There was no third run.
+
+## Three standard runs with 0.6.0
+
+The unchanged test ran three times at ba9c2796, in 23 namespaces on 24 cores of a VM whose host took up to 19% of a round's CPU time. **Two runs passed.** No answer was wrong, and none of the
+139,013 queries in rounds that must stay available failed. In the third run, one plain gRPC call of each client, both to node5, ended with gRPC's own `DEADLINE_EXCEEDED` 0.25 and 0.12 s late,
+where 0.1 s is allowed. The two processes got them within 40 ms of each other. That suggests a stall of the machine, but the cause was not traced.

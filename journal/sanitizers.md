@@ -139,3 +139,9 @@ These runs chose the tests of writes, HTTP, requests and discovery, on a machine
 | The same, with attributes of every type | 360 | 8.0 million | Also a call for each pair of types |
 
 None found anything. The log's fuzzer at first had no float, time or list attribute; with them it covers 1,876 edges instead of 1,358.
+
+## After the changes to admission and failover
+
+ASan and UBSan ran at ba9c2796 on the unit tests of `serve`, `rpc`, `dispatch`, `client` and `writelog`, and on 134 cluster tests of large requests, caps, HTTP, lookups, writes and readiness.
+They reported nothing. The run had the lowest priority on a saturated machine. One unit test failed and passed three repetitions, and three cluster tests failed and were not repeated: one on a deadline,
+and one because queries were unavailable. The other tests and TSan did not run.

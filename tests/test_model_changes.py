@@ -559,6 +559,18 @@ def test_version_from_before_the_upserts_of_its_tag_is_refused_once_the_tag_is_s
     assert "lacks 20 rows" in cluster.run_failing("publish", "older", 2)
 
 
+@pytest.mark.xfail(reason="only served tags are compared", raises=AssertionError, strict=True)
+def test_version_from_before_the_upserts_of_its_tag_is_refused_after_the_migration(cluster):
+    build_export(cluster, "migrated", IDS, embed(1, IDS), model_tag="v1")
+    build_export(cluster, "migrated", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+    ids = np.arange(ROW_COUNT + 20)
+    revision = cluster.connect().upsert("migrated", ids[-20:], embed(1, ids[-20:]), model_tag="v1")
+    build_export(cluster, "migrated", ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
+    cluster.run("set-default", "migrated", model_tag="v2")
+    cluster.run("unpublish", "migrated", model_tag="v1")
+    assert "lacks 20 rows" in cluster.run("publish", "migrated", 2, check=False).stderr
+
+
 def test_backfill_before_the_export_hides_no_later_upsert(cluster):
     build_export(cluster, "backfill", IDS, embed(1, IDS), model_tag="v1")
     build_export(cluster, "backfill", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
