@@ -35,7 +35,7 @@ for queries, the leader leaves c (u / (1 - u))² times the time of a write befor
 | 3 | Nice 10 with a slice of 0.1 ms | 8, 92 | 40,000, 37,000 |
 | 3 | Idle | 0, 1 | 43,000, 44,000 |
 
-Idle priority protects the queries best, probably because the scheduler counts such a CPU as free when it wakes a serving thread. I chose it first, and the cycles below used it.
+Idle priority protects the queries best, probably because the scheduler counts such a CPU as free when it wakes a serving thread. I chose it first, and two of the cycles below used it.
 But it gets 0.3% of a saturated core, and an unprivileged thread cannot raise its priority, so [writes stayed invisible for seconds](bugs/writes-take-cpu-from-queries.md) beside other processes.
 The node uses nice 10, applies one row at a time, and after 0.25 s continues with the next row on the calling thread.
 
@@ -53,10 +53,14 @@ python -m benchmarks.write_cycle DATASET --directory DIR --row-count 3000000 --g
 | 46fdf73d | 4M | The disk filled after 230 s | 10% before the kill, and 18% after it | 14,000 | 2,000 |
 | With the pacing | 3M | Stopped after 720 s | 0.29% until the build was published, 7% in the next minute, and 0.6% afterwards | 3,200 | 2,700 |
 | Also [compacting the build first](bugs/build-is-served-beyond-upsert-limit.md) | 3M | The end, after 928 s | 1.06% | 3,234 | 671 |
+| Nice 10 instead of idle priority (e16d4e3c) | 3M | The end, after 662 s | 3.0% | 4,534 | 686 |
 
-The goal of 0.1% is missed, and 10 million rows were not run. In the last run, 38% of the misses were in the first 30 s, when the host took 13% of all CPU time and the load generator itself was 25 ms late.
+The goal of 0.1% is missed, and 10 million rows were not run. In the third run, 38% of the misses were in the first 30 s, when the host took 13% of all CPU time and the load generator itself was 25 ms late.
 While the workers were down it took 1.5%, and those 90 s missed 0.02%. The 30 s with the kill and the publication missed 4.1% outside the first 5 s. No control separates the host's share.
 Four nodes at 2.9 ms for each query are 83% busy, so the cost of the waiting rows probably rules out the goal with two of six nodes gone.
+
+With nice 10, a write takes less wall time, so the pacing admits more of them. Its first two minutes missed 4.8% at 11,000 upserts/s, and the 90 s without workers 0.26%. The host's share was not recorded
+in that run. A larger c than 3, and pacing by CPU time, are untried.
 
 The controller's memory was freed segments in about 100 arenas of glibc, each of which kept its own peak. A fixed `M_MMAP_THRESHOLD` returns them.
 
