@@ -92,12 +92,16 @@ def test_one_round_below_the_target_does_not_refuse_the_search(start_cluster):
     build_export(
         cluster, "items", ids, rows, {"topic": topics}, queries=log_path, encoding=None, **options
     )
-    results = cluster.connect().search_batch(
-        "items", queries, 100, group_by="topic", max_per_group=2, timeout=60
-    )
+    client, options = cluster.connect(), {"group_by": "topic", "max_per_group": 2, "timeout": 60}
+    results = client.search_batch("items", queries, 100, **options)
     hits = []
     for query, result in zip(queries, results, strict=True):
         order = np.argsort(((rows - query) ** 2).sum(1))
         expected_ids = np.concatenate([order[topics[order] == topic][:2] for topic in range(20)])
         hits.append(np.isin(expected_ids, result.ids).mean())
     assert np.mean(hits) >= 0.9
+
+    # The single search could exceed the depth limit, so this request keeps its rounds.
+    results = client.search_batch("items", queries, 100, allow_below_target=True, **options)
+    assert all(len(result.ids) == 40 for result in results)
+    assert any(result.is_below_target for result in results)

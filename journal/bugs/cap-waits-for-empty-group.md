@@ -16,3 +16,6 @@ groups would not have sufficed, because one distant row with a new value still n
 **A regression.** An independent test found that 58% of the capped searches among near duplicates, without precise lists, were refused at a real recall of 0.92. Each round was
 judged alone, although it may supply only two rows of the answer. A round below the target now discards the rounds, and one search decides as before.
 `test_one_round_below_the_target_does_not_refuse_the_search` shows it. That search can reach the limit of 250,000 ranked rows, which refused 1 of 200 in a later test; this is open.
+
+That search can exceed the 250,000 rows, and an independent test found 1 of 200 requests refused so despite `allow_below_target`. Such a request now keeps its rounds, and is
+flagged if one of them is below the target. The same test checks that.

@@ -36,10 +36,16 @@ Duration EstimateStartTime(const v1::SearchRequest& request) {
          static_cast<int64_t>(GetVectorCount(request)) * kTimePerVector;
 }
 
+// The estimate of a round may rest on a few of the answer's rows, so one search decides whether to
+// refuse. It may exceed kMaxCappedDepth, so a request that accepts a flag keeps its rounds.
+bool NeedsSingleSearch(const RequestPlan& plan, const Query& query) {
+  return plan.IsBelowTarget() && !query.request.allow_below_target() &&
+         (plan.is_partial() || query.full_groups.row_count() > 0);
+}
+
 absl::Status StartNextRound(const RequestPlan& plan, Query& query) {
   query.needs_next_round = true;
-  // The estimate of a round may rest on a few of the answer's rows, so one search must decide.
-  if (plan.IsBelowTarget()) {
+  if (NeedsSingleSearch(plan, query)) {
     query.full_groups.DiscardRounds(query.request);
     query.may_be_partial = false;
   } else if (!query.full_groups.AddRound(plan, query.attribute_columns.size(), query.request)) {
@@ -204,7 +210,7 @@ Task<absl::Status> Coordinator::ExecutePlan(Query& query, bool may_forward) {
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(CheckDepthLimit(*plan, query));
-  if (plan->is_partial() || (plan->IsBelowTarget() && query.full_groups.row_count() > 0)) {
+  if (plan->is_partial() || NeedsSingleSearch(*plan, query)) {
     co_return StartNextRound(*plan, query);
   }
   CO_RETURN_IF_ERROR(co_await executor.WriteResponse());

@@ -47,6 +47,7 @@ bool FullGroups::AddRound(const RequestPlan& plan, size_t column_count,
     }
   }
   scanned_list_count_ += plan.CountScannedLists();
+  is_below_target_ |= plan.IsBelowTarget();
   return true;
 }
 
@@ -61,6 +62,7 @@ void FullGroups::DiscardRounds(v1::SearchRequest& request) {
 void FullGroups::MergeInto(v1::SearchResponse& response) const {
   response.mutable_cost()->set_lists_scanned(response.cost().lists_scanned() + scanned_list_count_);
   if (rows_.empty()) return;
+  if (is_below_target_) response.set_is_below_target(true);
   std::vector<Neighbor> rows = rows_;
   for (int i = 0; i < response.ids_size(); ++i) {
     rows.push_back({response.distances(i), response.ids(i)});

@@ -36,6 +36,7 @@ class FullGroups {
   std::vector<Neighbor> rows_;
   absl::flat_hash_map<uint64_t, std::vector<std::string>> keys_;
   size_t scanned_list_count_ = 0;
+  bool is_below_target_ = false;
 };
 
 }  // namespace flashvec
