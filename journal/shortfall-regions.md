@@ -57,6 +57,11 @@ The estimate of a query's misses is not a proof. It overlooks 10 close variants 
 The queries therefore reach the target or are refused by their own estimate, after at most 8 steps of one audit each. Only answers that were neither refused nor flagged
 cause a step, or the refusals themselves would raise it to the limit.
 
+## More than 64 regions
+
+A review found that the 65th region replaced all others by one region of all queries with a strictness of 0, so that corrected queries missed the target again. That region
+now replaces only the least strict ones, and has their strictness. Giving it the highest strictness would multiply the reads of all traffic by up to 256.
+
 ## What remains
 
 A shortfall among the written rows gets no region, which would not change their search. It is corrected only by a rebuild.

@@ -37,7 +37,9 @@ std::optional<uint32_t> FindMinStrictness(const pb::ProbeModel& model, Metric me
   std::optional<uint32_t> strictness;
   if (queries.row_count() == 0) {
     for (const pb::ShortfallRegion& region : model.shortfall_regions()) {
-      if (region.centers().empty()) strictness = region.strictness();
+      if (region.centers().empty() && region.strictness() > strictness) {
+        strictness = region.strictness();
+      }
     }
   }
   for (size_t row = 0; row < queries.row_count(); ++row) {
@@ -95,12 +97,14 @@ std::optional<uint32_t> FindShortfallStrictness(const pb::ProbeModel& model, Met
 
 void AddShortfallRegion(pb::ShortfallRegion region, pb::ProbeModel& model) {
   auto& regions = *model.mutable_shortfall_regions();
-  if (regions.size() >= kMaxRegionCount) {
-    region.Clear();
-    region.set_strictness(FindMinStrictness(model, kL2, MatrixView()).value_or(0));
-    regions.Clear();
-  }
   *regions.Add() = std::move(region);
+  if (regions.size() <= kMaxRegionCount) return;
+  std::ranges::stable_sort(regions, {}, &pb::ShortfallRegion::strictness);
+  // Replacing fewer than two regions would not lower the count.
+  const uint32_t strictness = regions[1].strictness();
+  regions.erase(regions.begin(), std::ranges::upper_bound(regions, strictness, {},
+                                                          &pb::ShortfallRegion::strictness));
+  regions.Add()->set_strictness(strictness);
 }
 
 }  // namespace flashvec

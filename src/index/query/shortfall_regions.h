@@ -35,7 +35,8 @@ std::optional<pb::ShortfallRegion> CreateShortfallRegion(const pb::ProbeModel& m
 std::optional<uint32_t> FindShortfallStrictness(const pb::ProbeModel& model, Metric metric,
                                                 std::span<const float> query);
 
-// Every query tests every region, so beyond 64 of them, one region of all queries replaces them.
+// Every query tests every region, so beyond 64 of them, one region of all queries replaces the
+// least strict ones. No query's strictness decreases.
 void AddShortfallRegion(pb::ShortfallRegion region, pb::ProbeModel& model);
 
 }  // namespace flashvec

@@ -73,5 +73,23 @@ TEST(ShortfallRegionsTest, OneRegionOfAllQueriesReplacesTooManyOthers) {
   EXPECT_TRUE(ContainsQuery(model, kL2, -10, 0));
 }
 
+TEST(ShortfallRegionsTest, TheRegionLimitNeverLowersTheStrictnessOfAQuery) {
+  pb::ProbeModel model;
+  for (int index = 0; index < 200; ++index) {
+    pb::ShortfallRegion region;
+    region.add_centers(static_cast<float>(index));
+    region.add_centers(0);
+    region.set_strictness(index % 4);
+    AddShortfallRegion(region, model);
+    ASSERT_LE(model.shortfall_regions_size(), 64);
+    for (int earlier_index = 0; earlier_index <= index; ++earlier_index) {
+      ASSERT_GE(FindStrictness(model, kL2, static_cast<float>(earlier_index), 0),
+                earlier_index % 4U);
+    }
+    // The first replacement takes only the least strict regions.
+    ASSERT_TRUE(index != 64 || FindStrictness(model, kL2, -10, 0) == 0U);
+  }
+}
+
 }  // namespace
 }  // namespace flashvec
