@@ -9,6 +9,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "catalog/records.h"
+#include "control/fleet/catalog_leader.h"
 #include "flashvec/internal/schema_service.grpc.pb.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_status.h"
@@ -156,8 +157,12 @@ class SchemaService final : public pb::SchemaService::Service {
     if (pending != pending_schemas.end()) {
       *schema.mutable_pending() = SummarizeSchema(pending->second);
     }
-    schema.set_space_fingerprint(
-        GetSpaceFingerprint(schema.is_tag_pending() ? pending->second : GetWriteSchema(manifest)));
+    // A node of release 0.5.0 refuses a write with that field, and no space changes while one runs.
+    const Catalog catalog = fleet->GetCatalogLeader().editor().GetWatchedCopy();
+    if (catalog.CheckNodesAreUpgraded("check the space of a write").ok()) {
+      schema.set_space_fingerprint(GetSpaceFingerprint(
+          schema.is_tag_pending() ? pending->second : GetWriteSchema(manifest)));
+    }
     if (!schema.is_tag_pending()) return absl::OkStatus();
     return SetPendingColumns(index, pending->second, *manifest.mutable_source());
   }

@@ -1,0 +1,13 @@
+# `upsert` and `update` failed until the nodes were upgraded
+
+**Found by** an independent test of the upgrade from 0.5.0.
+
+**How it showed.** With new controllers and old nodes, the new commands failed with "this server does not know field 10".
+
+**Cause.** They send the `space_fingerprint` of the controller's schema with each write, and a node of 0.5.0 refuses unknown fields.
+
+**Fix.** The schema has no fingerprint while such a node runs.
+
+**Cost.** A command that starts in that period does not notice a later change of the embedding space, as with 0.5.0.
+
+**Test.** The finder's script, with the binary of 0.5.0. The repository has no test, because its harness cannot start that release.
