@@ -8,6 +8,10 @@
 
 **Fix.** It starts again if a response has another `denylist_revision`, as it does if the version is replaced.
 
-**Cost.** A `get` of several responses fails at its deadline if the denylist changes during every attempt.
+**Second fix.** A tester of that fix saw a `get` of 15 responses reach its deadline of 30 s, while other ids were denied 20 times a second. A node
+selects the denylist when a request arrives, so the client now repeats the call with all its requests at once. It still compares their denylists.
+Pinning the denylist was rejected, because nodes would have to keep old ones, and may skip revisions.
 
-**Tests.** `GetMessagesTest`.
+**Cost.** The repetition makes a third more requests. A gRPC or HTTP caller has to do the same itself.
+
+**Tests.** `GetMessagesTest`, `test_large_get_ends_although_the_denylist_changes_during_each_transfer`.

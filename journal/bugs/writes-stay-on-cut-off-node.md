@@ -16,12 +16,12 @@ timeout on a node that answered pings. Discovery presented `token` even if that 
   hedged when its node is only suspected: that takes 1 ms, and a pending duplicate turns a refusal into an unknown outcome.
 - A node that has not read the log after half of the timeout of `get_revision` answers `UNAVAILABLE`. That also moves HTTP and gRPC
   callers, and a client whose only connection leads to that node.
-- If only one token is set, all calls present it.
+- If only one token is set, all calls present it. If a node refuses `token`, one thread repeats the discovery with `write_token`.
 
 **Not chosen.** Giving the first attempt of a write half of the timeout would also cover a load balancer, but a write that waits
 for backpressure would lose its position in the leader's queue. Such a write moves once gRPC's keepalive has failed it, within 10 s.
 
-**Cost.** Through a single node, `get_revision` needs a timeout of twice the store's latency. Discovery still fails silently if
-`token` is wrong and `write_token` is right.
+**Cost.** Through a single node, `get_revision` needs a timeout of twice the store's latency. A client with a refused `token` has one more
+connection to each node.
 
 **Tests.** `test_write_failover.py`.

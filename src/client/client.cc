@@ -80,7 +80,7 @@ struct Client::State {
     }
     routes.emplace(options, security);
     while (threads.size() < options.thread_count) {
-      ASSIGN_OR_RETURN(auto thread, ClientThread::Start(options, security, *routes,
+      ASSIGN_OR_RETURN(auto thread, ClientThread::Start(options, security, write_security, *routes,
                                                         /*reports_addresses=*/threads.empty()));
       threads.push_back(std::move(thread));
     }

@@ -27,6 +27,12 @@ TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
   return deadline - std::clamp<Duration>((deadline - now) / 64, Duration::zero(), milliseconds(5));
 }
 
+void PinVersionAndRevision(const v1::GetResponse& response, v1::GetRequest& request) {
+  request.set_version(response.version());
+  request.set_revision(response.revision());
+  request.set_min_epoch(response.epoch());
+}
+
 absl::Status CreateCancelledError() { return absl::CancelledError("the client was destroyed"); }
 
 }  // namespace
@@ -52,18 +58,33 @@ NodeSet::ChannelFactory ClientThread::BindChannelFactory(std::shared_ptr<const S
 
 absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
     const ClientOptions& options, const std::shared_ptr<const Security>& security,
-    RouteDirectory& routes, bool reports_addresses) {
+    const std::shared_ptr<const Security>& write_security, RouteDirectory& routes,
+    bool reports_addresses) {
   std::unique_ptr<ClientThread> thread(new ClientThread(options, security, routes));
   RETURN_IF_ERROR(thread->nodes_.AddListedAddresses(options.addresses));
-  if (options.discover_nodes) {
-    thread->nodes_.StartDiscovery(
-        [&routes, reports_addresses](uint64_t cluster_id, std::vector<std::string> addresses) {
-          if (reports_addresses) routes.SetDiscoveredAddresses(cluster_id, std::move(addresses));
-        });
+  if (options.discover_nodes && reports_addresses) {
+    thread->StartReportingAddresses(options.addresses,
+                                    write_security != security ? write_security : nullptr);
+  } else if (options.discover_nodes) {
+    thread->nodes_.StartDiscovery(/*on_change=*/nullptr);
   }
   // The timers of the channels keep the context running.
   thread->thread_ = std::jthread([&context = thread->context_] { context.run(); });
   return thread;
+}
+
+void ClientThread::StartReportingAddresses(const std::vector<std::string>& addresses,
+                                           std::shared_ptr<const Security> write_security) {
+  const NodeSet::AddressCallback report_addresses =
+      std::bind_front(&RouteDirectory::SetDiscoveredAddresses, &routes_);
+  nodes_.StartDiscovery(
+      report_addresses, [this, addresses, report_addresses, security = std::move(write_security)] {
+        if (security == nullptr) return;
+        write_token_nodes_.emplace(loop_, write_token_dispatcher_, BindChannelFactory(security));
+        if (write_token_nodes_->AddListedAddresses(addresses).ok()) {
+          write_token_nodes_->StartDiscovery(report_addresses);
+        }
+      });
 }
 
 void ClientThread::CancelQueries() {
@@ -157,8 +178,16 @@ Task<> ClientThread::RunGet(v1::GetRequest request, TimePoint deadline,
   request.set_min_epoch(std::max(request.min_epoch(), epoch));
   request.set_min_revision(std::max(request.min_revision(), revision));
   const TimePoint expiry_time = GetExpiryTime(loop_.GetTime(), deadline);
-  absl::StatusOr<v1::GetResponse> response = co_await FetchRows(request, expiry_time);
-  while (absl::IsAborted(response.status())) response = co_await FetchRows(request, expiry_time);
+  int page_row_count = std::max(request.ids_size(), 1);
+  absl::StatusOr<v1::GetResponse> response =
+      co_await FetchRows(request, expiry_time, &page_row_count);
+  while (absl::IsAborted(response.status())) {
+    response = co_await FetchRowsConcurrently(request, expiry_time, page_row_count);
+    // A node may refuse that many requests at once.
+    if (absl::IsAborted(response.status()) || absl::IsResourceExhausted(response.status())) {
+      response = co_await FetchRows(request, expiry_time, &page_row_count);
+    }
+  }
   std::move(report_cancellation).Cancel();
   if (!response.ok()) co_return on_result(CreateErrorResult<GetResult>(response.status()));
   routes_.RecordEpoch(request.index(), response->epoch());
@@ -167,7 +196,8 @@ Task<> ClientThread::RunGet(v1::GetRequest request, TimePoint deadline,
 }
 
 Task<absl::StatusOr<v1::GetResponse>> ClientThread::FetchRows(v1::GetRequest request,
-                                                              TimePoint deadline) {
+                                                              TimePoint deadline,
+                                                              int* page_row_count) {
   const auto all_nodes = nodes_.GetNodes();
   const CallOptions options{.method = pb::NODE_METHOD_GET,
                             .fallback_nodes = *all_nodes,
@@ -180,10 +210,33 @@ Task<absl::StatusOr<v1::GetResponse>> ClientThread::FetchRows(v1::GetRequest req
     const int row_count = page.found_size();
     CO_RETURN_IF_ERROR(AppendPage(request, std::move(page), response));
     request.mutable_ids()->ExtractSubrange(0, row_count, /*elements=*/nullptr);
-    request.set_version(response.version());
-    request.set_revision(response.revision());
-    request.set_min_epoch(response.epoch());
+    if (page_row_count != nullptr && !request.ids().empty()) {
+      *page_row_count = std::min(*page_row_count, row_count);
+    }
+    PinVersionAndRevision(response, request);
   } while (!request.ids().empty());
+  co_return response;
+}
+
+Task<absl::StatusOr<v1::GetResponse>> ClientThread::FetchRowsConcurrently(v1::GetRequest request,
+                                                                          TimePoint deadline,
+                                                                          int page_row_count) {
+  v1::GetRequest page_request = request;
+  page_request.clear_ids();
+  CO_ASSIGN_OR_RETURN(v1::GetResponse response, co_await FetchRows(page_request, deadline));
+  PinVersionAndRevision(response, page_request);
+  // Leaves a margin for rows with larger attributes.
+  const int stride = std::max(page_row_count * 3 / 4, 1);
+  std::vector<Task<absl::StatusOr<v1::GetResponse>>> pages;
+  for (int offset = 0; offset < request.ids_size(); offset += stride) {
+    const auto ids = request.ids().begin() + offset;
+    page_request.mutable_ids()->Assign(ids, ids + std::min(stride, request.ids_size() - offset));
+    pages.push_back(FetchRows(page_request, deadline));
+  }
+  for (auto& task : pages) {
+    CO_ASSIGN_OR_RETURN(v1::GetResponse page, co_await std::move(task));
+    CO_RETURN_IF_ERROR(AppendPage(request, std::move(page), response));
+  }
   co_return response;
 }
 

@@ -22,9 +22,11 @@ class ClientThread {
   using ResultCallback = std::function<void(SearchResult)>;
 
   // `routes` must outlive the thread. With `reports_addresses`, it receives the discovered ones.
+  // If nodes refuse the token of `security`, they are then discovered with `write_security`.
   static absl::StatusOr<std::unique_ptr<ClientThread>> Start(
       const ClientOptions& options, const std::shared_ptr<const Security>& security,
-      RouteDirectory& routes, bool reports_addresses);
+      const std::shared_ptr<const Security>& write_security, RouteDirectory& routes,
+      bool reports_addresses);
 
   // Joins the thread; CancelQueries must have been called.
   ~ClientThread() {
@@ -49,11 +51,21 @@ class ClientThread {
   ClientThread(const ClientOptions& options, const std::shared_ptr<const Security>& security,
                RouteDirectory& routes);
 
+  void StartReportingAddresses(const std::vector<std::string>& addresses,
+                               std::shared_ptr<const Security> write_security);
   absl::Status AdmitRequest(const absl::Status& validity) const;
   Task<> RunGet(v1::GetRequest request, TimePoint deadline,
                 std::function<void(GetResult)> on_result);
-  // Joins as many responses as the rows take. Returns ABORTED if their version is replaced.
-  Task<absl::StatusOr<v1::GetResponse>> FetchRows(v1::GetRequest request, TimePoint deadline);
+  // Joins as many responses as the rows take. Returns ABORTED if their version is replaced, or if
+  // their denylists differ. Lowers `*page_row_count`, if given, to the size of any partial
+  // response.
+  Task<absl::StatusOr<v1::GetResponse>> FetchRows(v1::GetRequest request, TimePoint deadline,
+                                                  int* page_row_count = nullptr);
+  // The same with concurrent requests for `page_row_count` ids each. A node selects the denylist
+  // when a request arrives, so they rarely differ even if it changes during every FetchRows.
+  Task<absl::StatusOr<v1::GetResponse>> FetchRowsConcurrently(v1::GetRequest request,
+                                                              TimePoint deadline,
+                                                              int page_row_count);
   Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
                   ResultCallback on_result);
   SearchResult AcceptAnswer(const v1::SearchRequest& request, const Route& route,
@@ -70,6 +82,9 @@ class ClientThread {
   BackendFailover backend_failover_;
   bool is_cancelled_ = false;
   NodeSet nodes_;
+  // Only for discovery, and only after a node has refused the token of `nodes_`.
+  Dispatcher write_token_dispatcher_{loop_, std::random_device()()};
+  std::optional<NodeSet> write_token_nodes_;
   TaskGroup queries_;
   std::jthread thread_;
 };

@@ -39,7 +39,8 @@ absl::Status NodeSet::AddListedAddresses(const std::vector<std::string>& address
   return absl::OkStatus();
 }
 
-void NodeSet::StartDiscovery(AddressCallback on_change) {
+void NodeSet::StartDiscovery(AddressCallback on_change, std::function<void()> on_token_refused) {
+  on_token_refused_ = std::move(on_token_refused);
   on_change_ = std::move(on_change);
   awaits_first_list_ = true;
   tasks_.AddTask(PollNodeList());
@@ -103,6 +104,9 @@ Task<> NodeSet::PollNodeList() {
                                   request, list);
     if (call.status.ok() && cluster_id_ != 0 && list.cluster_id() == cluster_id_) {
       ApplyNodeList(list);
+    }
+    if (absl::IsUnauthenticated(call.status) && on_token_refused_) {
+      std::exchange(on_token_refused_, nullptr)();
     }
     awaits_first_list_ = false;
     co_await loop_.SleepFor(kNodeListInterval);

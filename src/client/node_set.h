@@ -35,8 +35,9 @@ class NodeSet {
 
   // Must be called once, before any other method.
   absl::Status AddListedAddresses(const std::vector<std::string>& addresses);
-  // `on_change` receives all discovered addresses that are in use.
-  void StartDiscovery(AddressCallback on_change);
+  // `on_change` receives all discovered addresses that are in use. `on_token_refused` is called
+  // once, when a node first refuses the token of a request for the node list.
+  void StartDiscovery(AddressCallback on_change, std::function<void()> on_token_refused = nullptr);
 
   // A call must keep the result until it ends.
   std::shared_ptr<const Nodes> GetNodes() const { return nodes_; }
@@ -69,6 +70,7 @@ class NodeSet {
   Dispatcher& dispatcher_;
   const ChannelFactory create_channel_;
   AddressCallback on_change_;
+  std::function<void()> on_token_refused_;
 
   std::vector<std::string> listed_addresses_;
   std::atomic<size_t> connecting_count_ = 0;
