@@ -32,11 +32,13 @@ def list_addresses(cluster):
     return cluster.read_config()["cluster"]["native_addresses"]
 
 
-def test_client_with_only_a_write_token_discovers_other_nodes(start_cluster):
+@pytest.mark.parametrize("token", [None, "wrong-" + TOKENS["query"]])
+def test_client_with_only_a_write_token_discovers_other_nodes(start_cluster, token):
     settings = {f"security.{role}_token": token for role, token in TOKENS.items()}
     cluster = start_cluster(nodes=3, workers=1, settings=settings)
     build_index(cluster)
-    with flashvec.Client(list_addresses(cluster)[0], write_token=TOKENS["write"]) as client:
+    address = list_addresses(cluster)[0]
+    with flashvec.Client(address, token=token, write_token=TOKENS["write"]) as client:
         client.delete("items", [0], timeout=60)
         # A client lists the nodes every 2 s, and does not expose the result.
         time.sleep(5)
@@ -104,3 +106,22 @@ def test_lookups_of_a_missing_controller_name_do_not_become_rare(start_cluster, 
             lookup_count += b"\x07pending\x04test\0\0\x01\0\x01" in query
             # The flags of a response with NXDOMAIN.
             name_server.sendto(query[:2] + b"\x81\x83" + query[4:], address)
+
+
+def test_admin_client_finds_a_controller_whose_name_was_missing(start_cluster, monkeypatch):
+    cluster = start_cluster(nodes=1, workers=1)
+    host, port = cluster.read_config()["cluster"]["controllers"][0].split(":")
+    resolve_name, lookup_count = socket.getaddrinfo, 0
+
+    def resolve_after_failures(name, *arguments, **options):
+        nonlocal lookup_count
+        lookup_count += name == "pending.test"
+        if name == "pending.test" and lookup_count < 11:
+            raise socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+        return resolve_name(host if name == "pending.test" else name, *arguments, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_after_failures)
+    # With gRPC's own backoff, the 11th lookup comes after about 3 minutes.
+    options = {"allow_insecure": True, "failover_timeout": 90}
+    with flashvec.AdminClient(f"pending.test:{port}", **options) as admin:
+        assert len(admin.get_status().nodes) == 1

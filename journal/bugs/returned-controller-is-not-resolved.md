@@ -17,6 +17,9 @@ to etcd and between nodes. The test's 11 lookups now take under 10 s.
 Calls to controllers also treat `INTERNAL`, which gRPC returns if a proxy resets the stream, as an attempt without a result. It
 was reported as a definite failure, even after a commit.
 
-**Cost.** More connection attempts to a server that is down. Without TLS, Python's `AdminClient` keeps gRPC's backoff.
+Python's `AdminClient` with TLS already connects through a local tunnel, which resolves the name for each attempt. It now does so without TLS too,
+unless the host is an IP address or `localhost`.
 
-**Tests.** `test_lookups_of_a_missing_controller_name_do_not_become_rare` and `test_reset_stream_is_an_unknown_outcome`.
+**Cost.** More connection attempts to a server that is down, and one thread for each named controller of an `AdminClient`.
+
+**Tests.** `test_lookups_of_a_missing_controller_name_do_not_become_rare`, `test_admin_client_finds_a_controller_whose_name_was_missing` and `test_reset_stream_is_an_unknown_outcome`.

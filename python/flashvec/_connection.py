@@ -2,6 +2,7 @@
 
 import ipaddress
 import os
+import re
 import tomllib
 import weakref
 from collections.abc import Sequence
@@ -12,7 +13,7 @@ from typing import Any
 import grpc
 
 from flashvec._errors import InvalidArgumentError
-from flashvec._tls_tunnel import TlsTunnel
+from flashvec._tunnel import Tunnel
 
 PathLike = str | os.PathLike[str]
 
@@ -84,6 +85,11 @@ def _is_loopback(address: str) -> bool:
         return host == "localhost"
 
 
+def _needs_dns_lookup(address: str) -> bool:
+    host, _ = _split_address(address)
+    return host != "localhost" and re.fullmatch(r"[\w.-]*[A-Za-z][\w.-]*", host) is not None
+
+
 @dataclass(frozen=True)
 class Credentials:
     token: str | None = field(repr=False)
@@ -106,14 +112,15 @@ class Credentials:
 
 
 class ControllerChannel:
-    """A channel that accepts every certificate that the command line accepts."""
+    """A channel that accepts certificates and resolves names as the command line does."""
 
     def __init__(self, address: str, credentials: Credentials) -> None:
         self._tunnel = None
-        if credentials.tls_ca_file is None:
+        needs_tunnel = credentials.allow_insecure and _needs_dns_lookup(address)
+        if credentials.tls_ca_file is None and not needs_tunnel:
             self.channel = credentials.open_channel(address)
             return
-        self._tunnel = TlsTunnel(*_split_address(address), credentials.tls_ca_file)
+        self._tunnel = Tunnel(*_split_address(address), credentials.tls_ca_file)
         weakref.finalize(self, self._tunnel.close)
         options = (*_CHANNEL_OPTIONS, ("grpc.default_authority", address))
         self.channel = grpc.insecure_channel(self._tunnel.target, options)

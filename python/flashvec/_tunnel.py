@@ -1,6 +1,7 @@
-"""TLS for a gRPC channel through Python's `ssl` module.
+"""Name resolution and TLS for a gRPC channel through Python's standard library.
 
-The `grpcio` wheels cannot verify Ed25519 and P-521 certificates, and have no option for it.
+The `grpcio` wheels cannot verify Ed25519 and P-521 certificates, and wait up to 120 s after a
+failed DNS lookup. They have no option for either.
 """
 
 import asyncio
@@ -23,18 +24,21 @@ async def _copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter
             await writer.drain()
 
 
-class TlsTunnel:
+class Tunnel:
     """Forwards this process's connections to the gRPC `target` to a server, on its own thread.
 
-    `connection_error` describes the last connection attempt if that has failed.
+    `connection_error` describes the last connection attempt if that has failed. Without `ca_file`,
+    the connections have no TLS.
     """
 
-    def __init__(self, host: str, port: int, ca_file: str | os.PathLike[str]) -> None:
+    def __init__(self, host: str, port: int, ca_file: str | os.PathLike[str] | None) -> None:
         self._host, self._port = host, port
-        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self._context.load_verify_locations(ca_file)
-        self._context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
-        self._context.set_alpn_protocols(["h2"])
+        self._context = None
+        if ca_file is not None:
+            self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            self._context.load_verify_locations(ca_file)
+            self._context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+            self._context.set_alpn_protocols(["h2"])
         self.connection_error = ""
 
         name = f"flashvec-{uuid.uuid4().hex}"
