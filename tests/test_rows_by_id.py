@@ -123,6 +123,18 @@ def test_id_index_is_read_from_the_store_only_if_the_drive_space_is_too_small(cl
     assert not build_and_get(copies)[1]
 
 
+def test_compaction_warns_if_it_leaves_the_id_index_in_the_store(cluster):
+    build = build_index(cluster, "compacted")
+    assert "the id index stays" not in str(build["warnings"])
+    size_mb = round(1.5 * build["summary"]["list_bytes"] / 2**20)
+    cluster.run("set-quota", "compacted", size_mb=size_mb)
+    cluster.connect().delete("compacted", IDS[:1], timeout=60)
+    log_size = len(cluster.read_log("controller0"))
+    (warning,) = cluster.run_json("rebuild", "compacted")["warnings"]
+    assert "the id index stays" in warning
+    assert warning in cluster.read_log("controller0")[log_size:]
+
+
 def test_every_client_returns_the_rows_in_the_order_of_the_ids(cluster, client):
     async def get_rows(ids):
         async with flashvec.AsyncClient.from_config(cluster.config_path) as async_client:

@@ -349,7 +349,9 @@ class CompactionPlanner {
     if (upserted_count_ > 0) {
       add_tasks(pb::TASK_MEASURE_COUNTS, pb::BLOB_STAND_IN_NEIGHBORS, {0, kStandInCount});
     }
-    return stage.Finish();
+    StagePlan plan = stage.Finish();
+    AddIdIndexWarning(draft, plan.warnings);
+    return plan;
   }
 
   absl::StatusOr<StagePlan> PlanRecallCheck(const StageOutput& previous,

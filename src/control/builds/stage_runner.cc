@@ -139,6 +139,10 @@ class StageRunner {
       new_stage.set_task_count(plan.tasks.size());
       results_.AddStage(plan.tasks.size());
       build_.info().mutable_warnings()->Add(plan.warnings.begin(), plan.warnings.end());
+      // No command follows an automatic build.
+      for (const std::string& warning : plan.warnings) {
+        spdlog::warn("{}: {}", spec_.object_prefix(), warning);
+      }
     }
     v1::BuildStage& stage = *build_.info().mutable_stages(stage_index);
     if (stage.name() != plan.name || stage.task_count() != plan.tasks.size()) {
