@@ -98,6 +98,21 @@ def test_http_refuses_an_integer_that_a_float_would_round(cluster, bids):
         post_json(cluster, "update", {"ids": [8, 9], "attributes": {"bid": bids}})
 
 
+@pytest.mark.parametrize("other_bid", [None, 1.5])
+@pytest.mark.parametrize("bid", [-1234567890123456800, 12345678901234567000, 123456789012345670000])
+def test_http_takes_a_large_float_as_javascript_prints_it(cluster, bid, other_bid):
+    body = {"ids": [12, 13], "attributes": {"bid": [bid, other_bid]}}
+    revision = post_json(cluster, "update", body)["revision"]
+    assert read_attributes(cluster, [12])["bid"] == [float(bid)]
+    body = {"query": [0] * 4, "k": 200, "filter": {"bid": bid}, "min_revision": revision}
+    assert post_json(cluster, "search", body | {"timeout_us": 60_000_000})["ids"] == ["12"]
+
+
+def test_http_keeps_an_integer_that_has_the_digits_of_a_float(cluster):
+    post_json(cluster, "update", {"ids": [13], "attributes": {"creator": [1234567890123456800]}})
+    assert read_attributes(cluster, [13])["creator"] == [1234567890123456800]
+
+
 @pytest.mark.parametrize("text", ["00123", " 9", "-0", "+7"])
 def test_http_refuses_an_id_that_would_return_as_another_text(cluster, text):
     with pytest.raises(urllib.error.HTTPError, match="400"):

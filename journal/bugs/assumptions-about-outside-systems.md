@@ -20,6 +20,4 @@
 - The tests still run on etcd 3.4.16, although the manual requires 3.5.13. Neither conda-forge nor Debian offered a 3.5 release to the
   build machine.
 - The check does not look for the rule that aborts multipart uploads.
-- JavaScript and Go print floats from 2^53 to 1e21 as integers, which a float attribute refuses unless they are exact.
-  The parser does not know the attribute's type, and rounding such an integer would lose data for other clients.
-  `tests/test_known_issues_json.py` shows it.
+- The refusal of large floats from JavaScript and Go was [fixed later](http-refuses-large-float.md).

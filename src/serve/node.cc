@@ -205,7 +205,10 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
                            {"/flashvec.v1.RowService/Get", pb::NODE_METHOD_GET}},
         .relay_channels = grpc_server_->CreateRelayChannels()};
     write_service_->AddMethods(contexts, service, grpc_options);
-    grpc_options.http_api = CreateHttpApi(CreateHttpRoutes(), http_pools_);
+    grpc_options.http_api = CreateHttpApi(CreateHttpRoutes(), http_pools_, [this] {
+      const NodeState* state = published_state_;
+      return state == nullptr ? nullptr : state->GetView();
+    });
     service.create_http1_session = CreateHttp1SessionFactory(grpc_options.http_api);
     service.create_http2_session = CreateGrpcSessionFactory(std::move(grpc_options));
     ASSIGN_OR_RETURN(rpc_server_, RpcServer::Start(CreateServerOptions(options_.native_address),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -7,7 +8,12 @@
 
 namespace flashvec {
 
+struct ServingView;
+
 // Returns the methods of docs/reference/http.md, and `routes`. `pools` must outlive them.
-std::shared_ptr<const HttpApi> CreateHttpApi(std::vector<HttpRoute> routes, HttpThreadPools& pools);
+// `get_view` must be thread-safe, and may return null.
+std::shared_ptr<const HttpApi> CreateHttpApi(
+    std::vector<HttpRoute> routes, HttpThreadPools& pools,
+    const std::function<std::shared_ptr<const ServingView>()>& get_view);
 
 }  // namespace flashvec

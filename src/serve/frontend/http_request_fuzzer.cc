@@ -20,7 +20,8 @@ namespace {
 std::shared_ptr<const HttpApi> CreateLoopbackApi() {
   static HttpThreadPools pools;
   const auto get_body = [] { return "ok"; };
-  HttpApi api = *CreateHttpApi({{"/", "text/plain", get_body, /*requires_token=*/false}}, pools);
+  HttpApi api = *CreateHttpApi({{"/", "text/plain", get_body, /*requires_token=*/false}}, pools,
+                               /*get_view=*/[] { return nullptr; });
   for (HttpMethod& method : api.methods) method.number = method.name != "search";
   api.format_response = [](const auto& response) { return response.SerializeAsString(); };
   return std::make_shared<HttpApi>(std::move(api));

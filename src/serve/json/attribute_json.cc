@@ -1,6 +1,9 @@
 #include "serve/json/attribute_json.h"
 
+#include <algorithm>
+
 #include "index/attributes/key_conversion.h"
+#include "serve/json/float_literal.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -11,6 +14,7 @@ namespace {
 v1::AttributeType GetScalarType(JsonValue value) {
   if (value.is_bool()) return v1::ATTRIBUTE_TYPE_BOOLEAN;
   if (value.is_string()) return v1::ATTRIBUTE_TYPE_STRING;
+  if (value.is_bigint()) return v1::ATTRIBUTE_TYPE_FLOAT;
   if (!value.is_number()) return v1::ATTRIBUTE_TYPE_UNSPECIFIED;
   return value.is_uint64() || GetExactInteger(value) ? v1::ATTRIBUTE_TYPE_INTEGER
                                                      : v1::ATTRIBUTE_TYPE_FLOAT;
@@ -52,10 +56,18 @@ v1::AttributeType InferType(simdjson::dom::array rows) {
   return type == v1::ATTRIBUTE_TYPE_INTEGER && has_float ? v1::ATTRIBUTE_TYPE_FLOAT : type;
 }
 
+bool HasLargeFloatLiteral(simdjson::dom::array rows) {
+  return std::any_of(rows.begin(), rows.end(),
+                     [](JsonValue row) { return ParseLargeFloatLiteral(row).has_value(); });
+}
+
 bool IsList(v1::AttributeType type) { return type >= v1::ATTRIBUTE_TYPE_INTEGER_LIST; }
 
 // Returns the key of the numeric `type` with exactly the value of `value`.
 std::optional<std::string> ConvertNumber(JsonValue value, KeyType type) {
+  if (type == KeyType::kFloat) {
+    if (const auto number = ParseLargeFloatLiteral(value)) return MakeFloatKey(*number);
+  }
   absl::StatusOr<std::string> key;
   if (value.is_string()) {
     key = MakeStringKey(value.get_string().value_unsafe());
@@ -119,9 +131,15 @@ absl::Status AppendRow(JsonValue row, v1::AttributeValues& values) {
 
 }  // namespace
 
-absl::Status ReadAttributeValues(JsonValue column, v1::AttributeValues& values) {
+absl::Status ReadAttributeValues(
+    JsonValue column, absl::FunctionRef<bool(std::string_view attribute)> is_float_attribute,
+    v1::AttributeValues& values) {
   ASSIGN_OR_RETURN(const auto rows, GetArray(column));
   values.set_type(InferType(rows));
+  if (values.type() == v1::ATTRIBUTE_TYPE_INTEGER && HasLargeFloatLiteral(rows) &&
+      is_float_attribute(values.name())) {
+    values.set_type(v1::ATTRIBUTE_TYPE_FLOAT);
+  }
   for (const JsonValue row : rows) {
     if (const absl::Status status = AppendRow(row, values); !status.ok()) {
       return AddContext(status, absl::StrCat("row ", values.is_null_size() - 1));

@@ -5,6 +5,7 @@
 #include <absl/strings/str_join.h>
 
 #include "index/attributes/code_filter.h"
+#include "serve/json/float_literal.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -19,6 +20,9 @@ constexpr size_t kMaxMessageCount = 8 * kMaxFilterValueCount;
 
 class FilterReader {
  public:
+  explicit FilterReader(absl::FunctionRef<bool(std::string_view attribute)> is_float_attribute)
+      : is_float_attribute_(is_float_attribute) {}
+
   absl::Status ReadConjunction(JsonValue value, size_t depth, v1::Filter& filter) {
     RETURN_IF_ERROR(CountMessage());
     if (depth > kMaxFilterDepth) {
@@ -80,20 +84,27 @@ class FilterReader {
     }
     condition.set_attribute(attribute);
     condition.set_op(static_cast<v1::FilterOperator>(entry - kOperatorNames + 1));
-    if (name != "$in" && name != "$nin") return ReadValue(operand, *condition.add_values());
+    if (name != "$in" && name != "$nin") {
+      return ReadValue(attribute, operand, *condition.add_values());
+    }
     if (!operand.is_array()) {
       return absl::InvalidArgumentError(absl::StrCat(name, " needs an array"));
     }
     ASSIGN_OR_RETURN(const auto values, GetArray(operand));
-    for (const JsonValue value : values) RETURN_IF_ERROR(ReadValue(value, *condition.add_values()));
+    for (const JsonValue value : values) {
+      RETURN_IF_ERROR(ReadValue(attribute, value, *condition.add_values()));
+    }
     return absl::OkStatus();
   }
 
-  absl::Status ReadValue(JsonValue value, v1::AttributeValue& result) {
+  absl::Status ReadValue(std::string_view attribute, JsonValue value, v1::AttributeValue& result) {
     if (value.is_bool()) {
       result.set_bool_value(value.get_bool().value_unsafe());
     } else if (value.is_string()) {
       result.set_string_value(value.get_string().value_unsafe());
+    } else if (const std::optional<double> number = ParseLargeFloatLiteral(value);
+               number && is_float_attribute_(attribute)) {
+      result.set_float_value(*number);
     } else if (const std::optional<int64_t> integer = GetExactInteger(value)) {
       result.set_int_value(*integer);
     } else if (value.type() == simdjson::dom::element_type::DOUBLE) {
@@ -104,14 +115,16 @@ class FilterReader {
     return CountMessage();
   }
 
+  const absl::FunctionRef<bool(std::string_view)> is_float_attribute_;
   size_t message_count_ = 0;
 };
 
 }  // namespace
 
-absl::StatusOr<v1::Filter> ReadFilter(JsonValue value) {
+absl::StatusOr<v1::Filter> ReadFilter(
+    JsonValue value, absl::FunctionRef<bool(std::string_view attribute)> is_float_attribute) {
   v1::Filter filter;
-  RETURN_IF_ERROR(FilterReader().ReadConjunction(value, /*depth=*/0, filter));
+  RETURN_IF_ERROR(FilterReader(is_float_attribute).ReadConjunction(value, /*depth=*/0, filter));
   return filter;
 }
 

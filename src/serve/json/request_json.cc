@@ -41,8 +41,12 @@ absl::StatusOr<absl::int128> ReadInteger(JsonValue value, absl::int128 min_value
 
 class RequestReader {
  public:
-  explicit RequestReader(Message& request)
-      : request_(request), type_(*request.GetDescriptor()), reflection_(*request.GetReflection()) {}
+  RequestReader(absl::FunctionRef<bool(std::string_view attribute)> is_float_attribute,
+                Message& request)
+      : is_float_attribute_(is_float_attribute),
+        request_(request),
+        type_(*request.GetDescriptor()),
+        reflection_(*request.GetReflection()) {}
 
   absl::Status ReadFields(JsonValue root) {
     ASSIGN_OR_RETURN(const auto object, GetObject(root));
@@ -64,7 +68,7 @@ class RequestReader {
   absl::Status ReadField(const FieldDescriptor* field, JsonValue value) {
     if (field->message_type() == v1::Filter::descriptor()) {
       ASSIGN_OR_RETURN(static_cast<v1::Filter&>(*reflection_.MutableMessage(&request_, field)),
-                       ReadFilter(value));
+                       ReadFilter(value, is_float_attribute_));
       return absl::OkStatus();
     }
     if (field->message_type() == v1::AttributeValues::descriptor()) {
@@ -82,8 +86,8 @@ class RequestReader {
     for (const auto [name, column] : columns) {
       auto& values = static_cast<v1::AttributeValues&>(*reflection_.AddMessage(&request_, field));
       values.set_name(name);
-      RETURN_IF_ERROR(
-          AddContext(ReadAttributeValues(column, values), absl::StrCat("'", name, "'")));
+      RETURN_IF_ERROR(AddContext(ReadAttributeValues(column, is_float_attribute_, values),
+                                 absl::StrCat("'", name, "'")));
     }
     return absl::OkStatus();
   }
@@ -202,6 +206,7 @@ class RequestReader {
     return absl::OkStatus();
   }
 
+  const absl::FunctionRef<bool(std::string_view)> is_float_attribute_;
   Message& request_;
   const google::protobuf::Descriptor& type_;
   const google::protobuf::Reflection& reflection_;
@@ -214,14 +219,18 @@ class RequestReader {
 
 }  // namespace
 
-absl::Status ParseRequestJson(std::string_view index, std::string_view text, Message& request) {
+absl::Status ParseRequestJson(
+    std::string_view index, std::string_view text,
+    absl::FunctionRef<bool(std::string_view attribute)> is_float_attribute, Message& request) {
   RETURN_IF_ERROR(ValidateName("index", index));
   const FieldDescriptor* index_field = request.GetDescriptor()->FindFieldByName("index");
   request.GetReflection()->SetString(&request, index_field, std::string(index));
   if (text.empty()) return absl::OkStatus();
   simdjson::dom::parser parser;
+  // An integer literal beyond 64 bits may stand for a float.
+  parser.number_as_string(true);
   ASSIGN_OR_RETURN(const JsonValue root, ParseJsonText(parser, text));
-  RETURN_IF_ERROR(RequestReader(request).ReadFields(root));
+  RETURN_IF_ERROR(RequestReader(is_float_attribute, request).ReadFields(root));
   if (request.GetReflection()->GetString(request, index_field) == index) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrCat("index differs from '", index, "', which the path names"));
@@ -230,7 +239,7 @@ absl::Status ParseRequestJson(std::string_view index, std::string_view text, Mes
 absl::StatusOr<v1::Filter> ParseFilterJson(std::string_view text) {
   simdjson::dom::parser parser;
   ASSIGN_OR_RETURN(const JsonValue root, ParseJsonText(parser, text));
-  return ReadFilter(root);
+  return ReadFilter(root, /*is_float_attribute=*/[](std::string_view) { return false; });
 }
 
 }  // namespace flashvec

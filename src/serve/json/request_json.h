@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 #include <google/protobuf/message.h>
 
@@ -11,9 +12,12 @@
 namespace flashvec {
 
 // `request` must be empty and have the field `index`, which `text` may repeat. An empty `text`
-// stands for an object without keys.
-absl::Status ParseRequestJson(std::string_view index, std::string_view text,
-                              google::protobuf::Message& request);
+// stands for an object without keys. `is_float_attribute` is called only for an integer literal
+// that may stand for a float; see ParseLargeFloatLiteral.
+absl::Status ParseRequestJson(
+    std::string_view index, std::string_view text,
+    absl::FunctionRef<bool(std::string_view attribute)> is_float_attribute,
+    google::protobuf::Message& request);
 
 absl::StatusOr<v1::Filter> ParseFilterJson(std::string_view text);
 
