@@ -1,5 +1,6 @@
 """A new model loses no upsert, and an upsert reaches only the versions of its own model."""
 
+import re
 import threading
 
 import numpy as np
@@ -523,8 +524,19 @@ def test_build_keeps_a_row_that_another_tag_has_created_again_only_if_its_tag_se
     if is_compacted:
         cluster.run("rebuild", index, model_tag="v1")
     for _ in range(2):
-        build_export(cluster, index, IDS, embed(1, IDS), model_tag="v1")
+        # The export may or may not precede the delete.
+        error = build_export(cluster, index, IDS, embed(1, IDS), **options).stderr
+        assert "lacks 1 rows of its export, such as id 7," in error
+        version = re.search(r"version (\d+) lacks", error)[1]
+        cluster.run("publish", index, version, allow_missing_upserts=True)
         assert client.get(index, [6, 7], model_tag="v1", timeout=60).found.tolist() == [True, False]
+    # An export without the row is complete, and a later upsert completes one with it.
+    ids = np.delete(IDS, 7)
+    build_export(cluster, index, ids, embed(1, ids), model_tag="v1")
+    build_export(cluster, index, IDS, embed(1, IDS), model_tag="v1", no_publish=True)
+    client.upsert(index, [7], embed(1, [7]), model_tag="v1")
+    cluster.run("publish", index, int(version) + 2)
+    assert_vectors(client, index, [6, 7], embed(1, [6, 7]), model_tag="v1")
 
 
 def test_rollback_of_one_tag_does_not_hold_the_canary_job_of_another(cluster, tmp_path):
@@ -559,16 +571,61 @@ def test_version_from_before_the_upserts_of_its_tag_is_refused_once_the_tag_is_s
     assert "lacks 20 rows" in cluster.run_failing("publish", "older", 2)
 
 
-@pytest.mark.xfail(reason="only served tags are compared", raises=AssertionError, strict=True)
-def test_version_from_before_the_upserts_of_its_tag_is_refused_after_the_migration(cluster):
-    build_export(cluster, "migrated", IDS, embed(1, IDS), model_tag="v1")
-    build_export(cluster, "migrated", IDS, embed(2, IDS), model_tag="v2", no_publish=True)
+def upsert_rows_for_only_the_old_tag(cluster, index, was_served=False):
+    """Version 2 of the tag v2 lacks 20 rows. Returns the ids of all rows, and the revision."""
+    build_export(cluster, index, IDS, embed(1, IDS), model_tag="v1")
+    build_export(cluster, index, IDS, embed(2, IDS), model_tag="v2", no_publish=not was_served)
+    if was_served:
+        cluster.run("unpublish", index, model_tag="v2")
     ids = np.arange(ROW_COUNT + 20)
-    revision = cluster.connect().upsert("migrated", ids[-20:], embed(1, ids[-20:]), model_tag="v1")
-    build_export(cluster, "migrated", ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
-    cluster.run("set-default", "migrated", model_tag="v2")
-    cluster.run("unpublish", "migrated", model_tag="v1")
-    assert "lacks 20 rows" in cluster.run("publish", "migrated", 2, check=False).stderr
+    return ids, cluster.connect().upsert(index, ids[-20:], embed(1, ids[-20:]), model_tag="v1")
+
+
+@pytest.mark.parametrize("delete_versions", [False, True])
+def test_version_from_before_the_upserts_of_its_tag_is_refused_after_the_migration(
+    cluster, delete_versions
+):
+    index = f"migrated{delete_versions:d}"
+    ids, revision = upsert_rows_for_only_the_old_tag(cluster, index)
+    build_export(cluster, index, ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
+    cluster.run("set-default", index, model_tag="v2")
+    cluster.run("unpublish", index, model_tag="v1", delete_versions=delete_versions)
+    assert "lacks 20 rows" in cluster.run_failing("publish", index, 2)
+    cluster.connect().upsert(index, ids[-20:], embed(2, ids[-20:]), model_tag="v2")
+    cluster.run("publish", index, 2)
+
+
+def test_first_version_of_a_tag_counts_the_upserts_of_an_unpublished_tag(cluster):
+    upsert_rows_for_only_the_old_tag(cluster, "retired")
+    cluster.run("unpublish", "retired", model_tag="v1")
+    assert "lacks 20 rows" in cluster.run_failing("publish", "retired", 2)
+
+
+def test_served_version_or_later_build_from_before_the_upserts_of_its_tag_is_refused(cluster):
+    ids, revision = upsert_rows_for_only_the_old_tag(cluster, "again", was_served=True)
+    build_export(cluster, "again", ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
+    # The served version lacks this row too.
+    cluster.connect().upsert("again", [1500], embed(1, [1500]), model_tag="v1")
+    assert "lacks 20 rows" in cluster.run_failing("publish", "again", 2)
+    options = {"model_tag": "v2", "as_of_revision": 0, "check": False}
+    assert "lacks 20 rows" in build_export(cluster, "again", IDS, embed(2, IDS), **options).stderr
+    build_export(cluster, "again", ids, embed(2, ids), model_tag="v2")
+    cluster.run("rollback", "again", model_tag="v2")
+
+
+def test_older_version_is_refused_if_the_upserts_of_another_tag_are_trimmed(start_cluster):
+    settings = {"controller.garbage_collection_interval_s": 1, "controller.write_retention_s": 1}
+    cluster = start_cluster(nodes=1, workers=1, settings=settings)
+    build_export(cluster, "items", IDS, embed(1, IDS), model_tag="v1")
+    ids = np.arange(ROW_COUNT + 20)
+    revision = cluster.connect().upsert("items", ids[-20:], embed(1, ids[-20:]), model_tag="v1")
+    options = {"model_tag": "v2", "as_of_revision": 0, "no_publish": True}
+    build_export(cluster, "items", IDS, embed(2, IDS), **options)
+    build_export(cluster, "items", ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
+    cluster.run("unpublish", "items", model_tag="v1", delete_versions=True)
+    admin = cluster.connect_admin()
+    wait_until(lambda: admin.get_index("items").trimmed_revision == revision)
+    assert "without the trimmed writes" in cluster.run_failing("publish", "items", 2)
 
 
 def test_backfill_before_the_export_hides_no_later_upsert(cluster):

@@ -16,7 +16,10 @@ The first build of a tag or space still keeps the export's row. A new tag's publ
 
 **Cost.** One read of the id index for each such row, in builds without `--as-of-revision`.
 
-**Limits.** If the served version lacks such a row, so does every build without `--as-of-revision`, even from an export that has its new vector. The export
-cannot show whether it precedes the delete. An upsert for the tag, or a build with the revision, restores the row.
+**Second symptom.** If the served version lacked such a row, so did every build without `--as-of-revision`, without an error, even from an export that had its new vector.
+
+**Second fix.** No build can choose correctly: an export from before the delete can have the same bytes as one from after the upsert. The manifest therefore lists the exported rows that the build
+has omitted, and the publication is refused until each has been upserted for the tag or deleted. Beyond 10,000 such rows, only another build or `--allow-missing-upserts` helps.
+A writer that sends each upsert for every served tag never gets this refusal.
 
 **Test.** `test_build_keeps_a_row_that_another_tag_has_created_again_only_if_its_tag_serves_it`.

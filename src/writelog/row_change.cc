@@ -13,10 +13,10 @@ void ApplyChange(const RowChange& change, RowChange& row) {
   if (change.kind != pb::WRITE_KIND_UPDATE) {
     row.kind = change.kind;
     row.vector = change.vector;
-    row.is_recreated = false;
+    row.recreation_revision = 0;
   }
   row.has_upsert |= change.has_upsert;
-  row.is_recreated |= change.is_recreated;
+  if (row.recreation_revision == 0) row.recreation_revision = change.recreation_revision;
   // The attributes of an absent row are invisible, and the upsert that creates it sets all of them.
   row.column_mask |= change.column_mask;
   if (row.tuple.empty()) {

@@ -26,8 +26,10 @@ struct RowChange {
   std::vector<float> vector;
   // Whether any of the writes is an upsert.
   bool has_upsert = false;
-  // Whether an upsert for another model has followed the last delete; see ReplayRecord.
-  bool is_recreated = false;
+  // That of the first upsert for another model since the last delete, or 0; see ReplayRecord.
+  uint64_t recreation_revision = 0;
+
+  bool IsRecreated() const { return kind == pb::WRITE_KIND_DELETE && recreation_revision != 0; }
 };
 
 // Makes `row` the effect of itself followed by `change`. This is associative, so the parts of a log

@@ -38,6 +38,17 @@ def is_uncountable_change(model, version, refusal, is_rollback=False):
     return is_trimmed and (served.space != version.space or has_other_attributes)
 
 
+def may_lack_trimmed_upserts(model, version, refusal):
+    """Whether the log may lack upserts for another tag that only the served export has."""
+    served = model.get_version(version.tag)
+    return (
+        "trimmed writes" in refusal
+        and served is not None
+        and version.export_number != served.export_number
+        and version.export_revision < max(model.trimmed_revision, model.expired_revision)
+    )
+
+
 def check_refusal(scenario, version, refusal):
     """Asserts that the publication of `version` may be refused. Returns the overriding flag."""
     scenario.log_message(f"refused: {refusal.strip()}")
@@ -51,6 +62,7 @@ def check_refusal(scenario, version, refusal):
         or version.has_incomplete_upserts(log)
         or version.has_invalid_values(log)
         or is_uncountable_change(scenario.model, version, refusal)
+        or may_lack_trimmed_upserts(scenario.model, version, refusal)
     ), f"version {version.number} has every upsert: {refusal}"
     return "allow_missing_upserts"
 
@@ -67,9 +79,19 @@ def check_missing_upserts(scenario, version):
             for row_id, write in missing_upserts.items()
             if any(each.receives_vectors(write) for each in served_versions)
         ]
-        assert not lost_ids, (
-            f"version {version.number} was published without the upserts of the ids {lost_ids[:8]}"
-        )
+    else:
+        # The served export has these rows. That of `version` may have any before its build.
+        first_revision = max(version.start_revision, model.trimmed_revision, model.expired_revision)
+        lost_ids = [
+            row_id
+            for row_id, write in missing_upserts.items()
+            if write.tag != version.tag
+            and write.tag in model.list_tags()
+            and first_revision < write.revision <= served.export_revision
+        ]
+    assert not lost_ids, (
+        f"version {version.number} was published without the upserts of the ids {lost_ids[:8]}"
+    )
 
 
 def run_version_command(scenario, command, version, **flags):

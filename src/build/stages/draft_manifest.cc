@@ -180,6 +180,9 @@ absl::Status SetRowSample(BuildHistory& history, pb::VersionManifest& manifest) 
     const std::vector<uint64_t> joined_ids = ListJoinedSpaceIds(history.spec(), layout);
     manifest.mutable_joined_space_ids()->Assign(joined_ids.begin(), joined_ids.end());
     manifest.set_export_revision(history.spec().input_revision());
+    if (history.spec().is_input_revision_unknown()) {
+      ASSIGN_OR_RETURN(*manifest.mutable_unknown_revision(), DescribeUnknownRevision(history));
+    }
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const auto base,
@@ -188,6 +191,7 @@ absl::Status SetRowSample(BuildHistory& history, pb::VersionManifest& manifest) 
   *manifest.mutable_joined_space_ids() = base.joined_space_ids();
   manifest.set_export_revision(base.has_export_revision() ? base.export_revision()
                                                           : base.base_revision());
+  if (base.has_unknown_revision()) *manifest.mutable_unknown_revision() = base.unknown_revision();
   return absl::OkStatus();
 }
 

@@ -37,6 +37,8 @@ constexpr size_t kSegmentsPerTask = 1000;
 // A bucket has the rows of several route tasks, which makes its segments larger.
 constexpr uint64_t kRouteTasksPerBucket = 4;
 constexpr uint64_t kMaxRowsPerBucket = 1'000'000;
+// Bounds the size of a manifest; see UnknownRevision.omitted_ids.
+constexpr int kMaxOmittedIdCount = 10'000;
 
 // Keeps the key whose type represents both, as DictionaryBuilder does.
 void MergeTypeKey(std::string_view key, std::string& type_key) {
@@ -111,6 +113,17 @@ absl::StatusOr<VectorBatch> DecodeRoutedRows(const TaskContext& context, std::st
   return rows;
 }
 
+// Adds the lowest ids of the input rows that `overlay` deletes although another model has them.
+void AddOmittedIds(const InputRowById& input_row_by_id, WriteOverlay& overlay,
+                   pb::TaskSummary& summary) {
+  auto& ids = *summary.mutable_omitted_ids();
+  for (const auto& [id, change] : overlay.changes()) {
+    if (change.IsRecreated() && input_row_by_id.contains(id)) ids.Add(id);
+  }
+  std::ranges::sort(ids);
+  ids.Truncate(std::min(ids.size(), kMaxOmittedIdCount + 1));
+}
+
 // `base_written_ids` are the result of ReadWrittenIds for the rebuilt version.
 absl::Status MergeBucket(TaskContext& context, uint32_t bucket,
                          std::span<const uint64_t> base_written_ids, ChangeSampler& sampler) {
@@ -131,6 +144,7 @@ absl::Status MergeBucket(TaskContext& context, uint32_t bucket,
       context.ReadBlobs(context.blobs().Find(pb::BLOB_ROUTED_ROWS, bucket), merge_segment));
   RETURN_IF_ERROR(retained_rows.Flush());
   RETURN_IF_ERROR(sample.Flush());
+  AddOmittedIds(input_row_by_id, overlay, context.summary());
   std::vector<uint64_t> written_ids = overlay.GetUpsertedIds();
   for (const uint64_t id : base_written_ids) {
     if (input_row_by_id.contains(id) && !overlay.IsHidden(id)) written_ids.push_back(id);
@@ -308,6 +322,19 @@ absl::StatusOr<pb::MultisetDigest> GetMergedRowDigest(BuildHistory& history) {
   return absl::FailedPreconditionError(
       absl::StrCat("the ", received.count(), " rows and writes that were merged are not the ",
                    sent.count(), " that were read"));
+}
+
+absl::StatusOr<pb::UnknownRevision> DescribeUnknownRevision(BuildHistory& history) {
+  pb::UnknownRevision unknown;
+  unknown.set_max_revision(history.spec().base_revision());
+  if (!MergesWrites(history.spec())) return unknown;
+  ASSIGN_OR_RETURN(const StageOutput* merge, history.GetOutput(pb::STAGE_MERGE_WRITES));
+  auto& ids = *unknown.mutable_omitted_ids();
+  for (const pb::TaskSummary& summary : merge->summaries) ids.MergeFrom(summary.omitted_ids());
+  std::ranges::sort(ids);
+  unknown.set_has_more_omitted_ids(ids.size() > kMaxOmittedIdCount);
+  ids.Truncate(std::min(ids.size(), kMaxOmittedIdCount));
+  return unknown;
 }
 
 absl::StatusOr<StagePlan> PlanPinMergedRowsStage(BuildHistory& history, pb::TaskKind kind) {

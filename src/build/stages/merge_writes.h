@@ -36,6 +36,9 @@ absl::Status RunMergeWritesTask(TaskContext& context);
 // input row and every write exactly once.
 absl::StatusOr<pb::MultisetDigest> GetMergedRowDigest(BuildHistory& history);
 
+// For a build with BuildSpec.is_input_revision_unknown.
+absl::StatusOr<pb::UnknownRevision> DescribeUnknownRevision(BuildHistory& history);
+
 // The stage has one task of `kind`. FAILED_PRECONDITION if no row is live.
 absl::StatusOr<StagePlan> PlanPinMergedRowsStage(BuildHistory& history, pb::TaskKind kind);
 

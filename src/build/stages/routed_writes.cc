@@ -45,8 +45,8 @@ bool CanRepresent(ElementType type, float value) {
   }
 }
 
-// A BLOB_ROUTED_WRITES payload has the varints of the last revision, the kind, the column mask and
-// the two flags, then the tuple, and the id with any float32 components.
+// A BLOB_ROUTED_WRITES payload has the varints of the last revision, the kind, the column mask,
+// `has_upsert` and the recreation revision, then the tuple, and the id with any float32 components.
 VectorFormat GetChangeFormat(const RowChange& change) {
   return {kL2, change.vector.size(), ElementType::kFloat32};
 }
@@ -57,7 +57,7 @@ std::string EncodeChange(uint64_t revision, uint64_t id, const RowChange& change
   AppendVarint(change.kind, payload);
   AppendVarint(change.column_mask, payload);
   AppendVarint(change.has_upsert ? 1 : 0, payload);
-  AppendVarint(change.is_recreated ? 1 : 0, payload);
+  AppendVarint(change.recreation_revision, payload);
   payload += change.tuple;
   GetChangeFormat(change).Append(id, change.vector, payload);
   return payload;
@@ -70,7 +70,7 @@ absl::StatusOr<uint64_t> DecodeChange(const pb::BuildLayout& layout, std::string
   change.kind = static_cast<pb::WriteKind>(kind);
   ASSIGN_OR_RETURN(change.column_mask, ConsumeVarint(payload));
   ASSIGN_OR_RETURN(change.has_upsert, ConsumeVarint(payload));
-  ASSIGN_OR_RETURN(change.is_recreated, ConsumeVarint(payload));
+  ASSIGN_OR_RETURN(change.recreation_revision, ConsumeVarint(payload));
   ASSIGN_OR_RETURN(change.tuple, ConsumeAttributeTuple(layout.attribute_type_keys_size(), payload));
   if (change.kind != pb::WRITE_KIND_UPSERT) return ConsumeValue<uint64_t>(payload);
   change.vector.resize(layout.dimension());
@@ -95,8 +95,8 @@ absl::StatusOr<WriteSchema> ReadWriteSchema(const TaskContext& context) {
 
 // An export of unknown revision may be newer than a delete and the upsert for another model that
 // created the row again, and is then the only source of the row's vector. If the model is served,
-// its version decides whether such a row exists. Otherwise the export does, and the publication
-// counts the row as a missing upsert.
+// its version decides whether such a row exists, and otherwise the export does. Unless the served
+// version has the row, the publication counts it as a missing upsert.
 //
 // Returns that version, if the revision is unknown.
 absl::StatusOr<std::optional<pb::VersionManifest>> ReadServedVersionOfSpace(
@@ -118,12 +118,14 @@ absl::StatusOr<std::optional<pb::VersionManifest>> ReadServedVersionOfSpace(
 absl::Status RetainRecreatedRows(const TaskContext& context, WriteOverlay& overlay) {
   std::vector<uint64_t> ids;
   for (const auto& [id, change] : overlay.changes()) {
-    if (change.kind == pb::WRITE_KIND_DELETE && change.is_recreated && !change.has_upsert) {
-      ids.push_back(id);
-    }
+    if (change.IsRecreated() && !change.has_upsert) ids.push_back(id);
   }
   if (ids.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto served, ReadServedVersionOfSpace(context));
+  // The id index of the served version does not reflect a later delete.
+  std::erase_if(ids, [&](uint64_t id) {
+    return served && overlay.changes().at(id).recreation_revision > served->base_revision();
+  });
   const auto retain_row = [&](uint64_t id, std::string_view /*record*/) {
     overlay.changes().at(id).kind = pb::WRITE_KIND_UPDATE;
     return absl::OkStatus();
@@ -138,10 +140,9 @@ absl::Status RetainRecreatedRows(const TaskContext& context, WriteOverlay& overl
 }
 
 // An export may have an attribute that the version of an upsert lacked, and keeps its values. An
-// upsert for another model sets RowChange::is_recreated up to `max_recreation_revision`.
+// upsert for another model sets RowChange::recreation_revision.
 void ReplayRecord(const pb::BuildSpec& spec, const pb::WriteRecord& record,
-                  const WriteSchema& schema, const ProjectedWrite& write,
-                  uint64_t max_recreation_revision, WriteOverlay& overlay) {
+                  const WriteSchema& schema, const ProjectedWrite& write, WriteOverlay& overlay) {
   uint32_t kept_mask = 0;
   for (size_t column = 0; column < schema.attributes.size(); ++column) {
     if (std::ranges::count(record.attribute_names(), schema.attributes[column].name) == 0 &&
@@ -153,11 +154,11 @@ void ReplayRecord(const pb::BuildSpec& spec, const pb::WriteRecord& record,
     change.column_mask &= ~kept_mask;
     overlay.AddChange(id, change);
   });
-  if (spec.is_input_revision_unknown() && record.revision() <= max_recreation_revision &&
-      record.kind() == pb::WRITE_KIND_UPSERT && write.kind != pb::WRITE_KIND_UPSERT) {
+  if (spec.is_input_revision_unknown() && record.kind() == pb::WRITE_KIND_UPSERT &&
+      write.kind != pb::WRITE_KIND_UPSERT) {
     std::string_view no_keys;
     const RowChange change{.tuple = ConsumeSetKeys(0, schema.attributes.size(), no_keys),
-                           .is_recreated = true};
+                           .recreation_revision = record.revision()};
     for (const uint64_t id : record.ids()) overlay.AddChange(id, change);
   }
 }
@@ -198,9 +199,6 @@ absl::Status RunRouteWritesTask(TaskContext& context) {
   pb::TaskSummary& summary = context.summary();
   *summary.mutable_layout() = layout;
   ASSIGN_OR_RETURN(const WriteSchema schema, ReadWriteSchema(context));
-  ASSIGN_OR_RETURN(const auto served, ReadServedVersionOfSpace(context));
-  // The id index of the served version does not reflect a later delete.
-  const uint64_t max_recreation_revision = served ? served->base_revision() : UINT64_MAX;
   const auto fits_element_type = [&](float value) {
     return CanRepresent(static_cast<ElementType>(layout.element_type()), value);
   };
@@ -224,7 +222,7 @@ absl::Status RunRouteWritesTask(TaskContext& context) {
   const auto route_record = [&](const pb::WriteRecord& record) {
     const ProjectedWrite write = ProjectRecord(record, schema);
     summary.set_has_signed_writes(summary.has_signed_writes() || write.has_signed_ids);
-    ReplayRecord(spec, record, schema, write, max_recreation_revision, overlay);
+    ReplayRecord(spec, record, schema, write, overlay);
     if (overlay.changes().size() >= kMaxCombinedIdCount) {
       RETURN_IF_ERROR(send_changes(record.revision()));
     }

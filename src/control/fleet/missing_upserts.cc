@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 #include <utility>
@@ -34,12 +35,21 @@ constexpr uint64_t kPartGrowthFactor = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kPairingTimeout = std::chrono::seconds(3);
 
-// A served tag whose upserts need one for the version, before or after them.
+// A tag that is or was served, whose upserts need one for the version, before or after them.
 struct OtherTag {
   std::string name;
   // Until the tag's first upsert in the log, only the version's upserts above this revision await a
   // pair. Earlier ones may precede the tag. It is that of the tag's oldest version.
   uint64_t export_revision = 0;
+};
+
+// The revisions above `begin`, up to `end`.
+struct RevisionRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  bool IsEmpty() const { return begin >= end; }
+  bool Contains(uint64_t revision) const { return revision > begin && revision <= end; }
 };
 
 // What to look for in the log.
@@ -55,6 +65,8 @@ struct Scope {
   uint32_t unvalidated_mask = 0;
   Duration pairing_timeout = kPairingTimeout;
   std::vector<OtherTag> other_tags;
+  // Only the upserts of `other_tags` with these revisions need a pair.
+  RevisionRange paired_revisions;
 };
 
 // Finds the rows that a version lacks, among the ids whose hash is `part` modulo `part_count`.
@@ -71,7 +83,7 @@ class MissingRowFinder {
   void AddRecord(const pb::WriteRecord& record) {
     if (record.kind() == pb::WRITE_KIND_UPSERT && record.revision() > scope_.vector_revision) {
       for (const uint64_t id : record.ids()) {
-        if (IsInPart(id)) ExpectVector(id, record.model_tag());
+        if (IsInPart(id)) ExpectVector(id, record);
       }
     }
     const ProjectedWrite write = ProjectRecord(record, scope_.schema);
@@ -89,12 +101,12 @@ class MissingRowFinder {
       mask = write.kind == pb::WRITE_KIND_UPDATE ? mask & ~set_mask : erased_mask;
       if (mask == 0) missing_masks_.erase(id);
       if (write.kind == pb::WRITE_KIND_UPDATE) continue;
+      const bool clears_balance = write.kind == pb::WRITE_KIND_DELETE ||
+                                  !scope_.paired_revisions.Contains(record.revision());
       for (size_t tag = 0; tag < balances_.size(); ++tag) {
         const bool has_pair =
             has_seen_tag_[tag] || record.revision() > scope_.other_tags[tag].export_revision;
-        if (write.kind == pb::WRITE_KIND_DELETE || (has_pair && ++balances_[tag][id] == 0)) {
-          balances_[tag].erase(id);
-        }
+        if (clears_balance || (has_pair && ++balances_[tag][id] == 0)) balances_[tag].erase(id);
       }
     }
     VisitInvalidValues(record, scope_.schema, scope_.unvalidated_mask,
@@ -131,10 +143,11 @@ class MissingRowFinder {
 
   bool IsInPart(uint64_t id) const { return MixBits(id) % part_count_ == part_; }
 
-  void ExpectVector(uint64_t id, const std::string& model_tag) {
+  void ExpectVector(uint64_t id, const pb::WriteRecord& record) {
     // An upsert of the version's own space then clears it.
-    if (model_tag == scope_.schema.model_tag) missing_masks_[id] |= kVectorBit;
-    const auto tag = std::ranges::find(scope_.other_tags, model_tag, &OtherTag::name);
+    if (record.model_tag() == scope_.schema.model_tag) missing_masks_[id] |= kVectorBit;
+    if (!scope_.paired_revisions.Contains(record.revision())) return;
+    const auto tag = std::ranges::find(scope_.other_tags, record.model_tag(), &OtherTag::name);
     if (tag == scope_.other_tags.end()) return;
     has_seen_tag_[tag - scope_.other_tags.begin()] = true;
     auto& balances = balances_[tag - scope_.other_tags.begin()];
@@ -186,6 +199,10 @@ absl::StatusOr<absl::flat_hash_set<uint64_t>> FindMissingIds(ObjectStore& store,
   return ids;
 }
 
+std::string FormatId(uint64_t id, bool has_signed_ids) {
+  return has_signed_ids ? std::to_string(static_cast<int64_t>(id)) : std::to_string(id);
+}
+
 // Returns their count with an example, or an empty string.
 absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::string& index,
                                                 const Scope& scope, bool has_signed_ids) {
@@ -200,12 +217,9 @@ absl::StatusOr<std::string> DescribeMissingRows(ObjectStore& store, const std::s
     RETURN_IF_ERROR(ids.status());
     ++part;
     if (ids->empty()) continue;
-    const uint64_t id = std::ranges::min(*ids);
-    return absl::StrFormat(
-        "lacks %s%d rows, such as id %s, as they were written after revision %d",
-        part_count > 1 ? "about " : "", ids->size() * part_count,
-        has_signed_ids ? std::to_string(static_cast<int64_t>(id)) : std::to_string(id),
-        scope.revision);
+    return absl::StrFormat("lacks %s%d rows, such as id %s, as they were written after revision %d",
+                           part_count > 1 ? "about " : "", ids->size() * part_count,
+                           FormatId(std::ranges::min(*ids), has_signed_ids), scope.revision);
   }
   return "";
 }
@@ -253,13 +267,23 @@ bool MayMixSpaces(const pb::IndexRecord& index, uint64_t version, uint64_t serve
          !HaveSameKnownSpace(index, version, served_version);
 }
 
-// Whether `record` was never served, and is older than `served`. Writers may then have sent the
-// rows since its export only for another tag.
-bool MayPrecedeUpsertsOfTag(const pb::IndexRecord& index, const pb::VersionRecord& record,
-                            const pb::VersionRecord& served) {
+bool WasExportPublished(const pb::IndexRecord& index, const pb::VersionRecord& record) {
   const pb::BuildLogEntry* build = FindBuildLogEntry(index, GetInputVersion(record));
-  return index.tags_size() > 1 && GetInputVersion(record) < GetInputVersion(served) &&
-         build != nullptr && build->state() != pb::BuildLogEntry::STATE_PUBLISHED;
+  return build == nullptr || build->state() == pb::BuildLogEntry::STATE_PUBLISHED;
+}
+
+// Returns the tags besides `model_tag` that have been served since `min_version` was reserved.
+std::set<std::string> ListOtherTags(const pb::IndexRecord& index, const std::string& model_tag,
+                                    uint64_t min_version = 0) {
+  std::set<std::string> names;
+  for (const auto& [name, tag] : index.tags()) {
+    if (tag.current_version() != 0) names.insert(name);
+  }
+  for (const auto& [name, tag] : index.unpublished_tags()) {
+    if (tag.last_reserved_version() >= min_version) names.insert(name);
+  }
+  names.erase(model_tag);
+  return names;
 }
 
 bool WasServed(const pb::IndexRecord& index, const std::string& model_tag, uint64_t version) {
@@ -279,20 +303,61 @@ absl::StatusOr<uint64_t> ReadExportRevision(ObjectStore& store, const pb::Versio
   return GetExportRevision(manifest);
 }
 
-// The export revision of the oldest intact version of `model_tag`, which is served.
+// The export revision of the oldest intact version of `model_tag`, or UINT64_MAX if it has none.
 absl::StatusOr<uint64_t> ReadFirstExportRevision(ObjectStore& store, const pb::IndexRecord& index,
                                                  const std::string& model_tag) {
   std::map<uint64_t, const pb::VersionRecord*> records;
   for (const auto& [version, record] : index.versions()) {
     if (record.summary().model_tag() == model_tag) records[version] = &record;
   }
-  absl::StatusOr<pb::VersionManifest> manifest;
   for (const auto& [version, record] : records) {
-    manifest = ReadManifest(store, GetManifestRef(*record));
-    if (!IsMissingOrDamaged(manifest.status())) break;
+    const auto manifest = ReadManifest(store, GetManifestRef(*record));
+    if (IsMissingOrDamaged(manifest.status())) continue;
+    RETURN_IF_ERROR(manifest.status());
+    return manifest->export_revision();
   }
-  RETURN_IF_ERROR(manifest.status());
-  return manifest->export_revision();
+  return UINT64_MAX;
+}
+
+// Returns the revisions whose rows the export of `record` may lack, although callers can see them:
+// all later ones if `served` is null, and otherwise those that the export of `served` may have.
+absl::StatusOr<RevisionRange> FindRevisionsAfterExport(ObjectStore& store,
+                                                       const pb::IndexRecord& index,
+                                                       const pb::VersionRecord& record,
+                                                       const pb::VersionManifest& manifest,
+                                                       const pb::VersionRecord* served) {
+  RevisionRange range = {GetExportRevision(manifest), UINT64_MAX};
+  if (served == nullptr) return range;
+  if (GetInputVersion(record) == GetInputVersion(*served)) return RevisionRange();
+  const bool is_later_build = GetInputVersion(record) > GetInputVersion(*served);
+  if (manifest.has_unknown_revision() && (is_later_build || WasExportPublished(index, record))) {
+    // A job that states no revision would otherwise be refused for every row that precedes the tag.
+    range.begin = manifest.unknown_revision().max_revision();
+  }
+  if (!is_later_build) {
+    // An export can have any write from before the start of its build.
+    const auto input = index.versions().find(GetInputVersion(*served));
+    range.end =
+        (input != index.versions().end() ? input->second : *served).summary().base_revision();
+    return range;
+  }
+  const auto served_manifest = ReadManifest(store, GetManifestRef(*served));
+  // A build must be able to replace a version with lost objects.
+  if (IsMissingOrDamaged(served_manifest.status())) return RevisionRange();
+  RETURN_IF_ERROR(served_manifest.status());
+  range.end = std::max(GetExportRevision(*served_manifest),
+                       served_manifest->unknown_revision().max_revision());
+  return range;
+}
+
+// Whether the trimmed writes after the export of `version` can have upserts for only another tag.
+// Those are not held against the previous version, which a rollback would serve too.
+bool MayLackTrimmedUpserts(const pb::IndexRecord& index, uint64_t version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  const std::string& model_tag = record.summary().model_tag();
+  const uint64_t min_version = WasExportPublished(index, record) ? GetInputVersion(record) : 0;
+  return !WasServed(index, model_tag, version) &&
+         !ListOtherTags(index, model_tag, min_version).empty();
 }
 
 // Omits an attribute that a served version has with another type, whose values are meant for that.
@@ -344,11 +409,16 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
   const pb::VersionRecord* served =
       served_version != 0 ? &index.versions().at(served_version) : nullptr;
   const bool has_served_upserts = served != nullptr && HasUpsertsOf(record, *served);
-  const bool compares_tags = served == nullptr || MayPrecedeUpsertsOfTag(index, record, *served);
-  if (has_served_upserts && !compares_tags) return "";
+  const std::set<std::string> other_tags = ListOtherTags(index, model_tag);
+  if (has_served_upserts && other_tags.empty()) return "";
   const bool has_every_vector = served != nullptr && HasVectorsOf(record, *served);
 
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
+  RevisionRange range;
+  if (!other_tags.empty()) {
+    ASSIGN_OR_RETURN(range, FindRevisionsAfterExport(store, index, record, manifest, served));
+  }
+  if (has_served_upserts && range.IsEmpty()) return "";
   Scope scope = CreateScope(index, record, manifest, has_every_vector);
   uint64_t needed_revision = scope.vector_revision;
   if (needed_revision < index.trimmed_revision() && WasServed(index, model_tag, version)) {
@@ -361,11 +431,17 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
   if (needed_revision < index.trimmed_revision() && !has_served_upserts) {
     return DescribeTrimmedWrites(needed_revision) + "; build a newer export";
   }
-  if (compares_tags) scope.vector_revision = GetExportRevision(manifest);
-  for (const auto& [other_tag, tag] : index.tags()) {
-    if (!compares_tags || other_tag == model_tag || tag.current_version() == 0) continue;
-    ASSIGN_OR_RETURN(const uint64_t revision, ReadFirstExportRevision(store, index, other_tag));
-    scope.other_tags.push_back({other_tag, revision});
+  if (!range.IsEmpty()) {
+    if (range.begin < index.trimmed_revision() && MayLackTrimmedUpserts(index, version)) {
+      return DescribeTrimmedWrites(range.begin) + "; build a newer export";
+    }
+    if (has_served_upserts) scope.revision = std::max(scope.revision, range.begin);
+    scope.vector_revision = std::min(scope.vector_revision, range.begin);
+    scope.paired_revisions = range;
+    for (const std::string& other_tag : other_tags) {
+      ASSIGN_OR_RETURN(const uint64_t revision, ReadFirstExportRevision(store, index, other_tag));
+      scope.other_tags.push_back({other_tag, revision});
+    }
   }
   ASSIGN_OR_RETURN(const std::string rows,
                    DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids()));
@@ -382,6 +458,41 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
          ": only for another model, as a zero vector under cosine, or without a valid value for an "
          "attribute that it adds; write them for it, build a newer export with its "
          "--as-of-revision";
+}
+
+// Describes the UnknownRevision.omitted_ids of `version` that no later write has decided, or
+// returns an empty string.
+absl::StatusOr<std::string> DescribeOmittedRows(ObjectStore& store, const pb::IndexRecord& index,
+                                                uint64_t version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  if (WasExportPublished(index, record) ||
+      ListOtherTags(index, record.summary().model_tag()).empty()) {
+    return "";
+  }
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
+  const pb::UnknownRevision& unknown = manifest.unknown_revision();
+  std::set<uint64_t> ids(unknown.omitted_ids().begin(), unknown.omitted_ids().end());
+  if (ids.empty()) return "";
+  if (!unknown.has_more_omitted_ids()) {
+    const WriteSchema schema = GetWriteSchema(manifest);
+    const auto erase_written_ids = [&](const pb::WriteRecord& write_record) {
+      const ProjectedWrite write = ProjectRecord(write_record, schema);
+      if (write.kind == pb::WRITE_KIND_UPDATE) return absl::OkStatus();
+      for (const uint64_t id : write.ids) ids.erase(id);
+      return absl::OkStatus();
+    };
+    ASSIGN_OR_RETURN(const LogRange log, ReadLogRange(store, index.name()));
+    const uint64_t revision = std::max(unknown.max_revision(), index.trimmed_revision());
+    RETURN_IF_ERROR(ReadLogRecords(store, index.name(), revision,
+                                   std::max(revision, log.head_revision), erase_written_ids));
+    if (ids.empty()) return "";
+  }
+  return absl::StrFormat(
+      "lacks %s%d rows of its export, such as id %s, which were deleted and then upserted only for "
+      "another model, because the export may precede the delete; upsert them for its tag, build "
+      "the export with its --as-of-revision",
+      unknown.has_more_omitted_ids() ? "over " : "", ids.size(),
+      FormatId(*ids.begin(), manifest.has_signed_ids()));
 }
 
 // Returns the problem, or an empty string.
@@ -454,6 +565,7 @@ absl::Status CheckMissingUpserts(ObjectStore& store, const pb::IndexRecord& inde
                                  absl::Status& refusal) {
   if (!index.has_writes()) return absl::OkStatus();
   absl::StatusOr<std::string> problem = DescribeMissingUpserts(store, index, version);
+  if (problem.ok() && problem->empty()) problem = DescribeOmittedRows(store, index, version);
   if (IsMissingOrDamaged(problem.status())) {
     problem = absl::StrFormat(
         "may lack upserted rows or values, which cannot be counted: %s; see `flashvec verify`",
