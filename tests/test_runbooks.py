@@ -9,6 +9,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import flashvec
@@ -17,6 +18,7 @@ from harness.denylist import pad_denial
 from harness.etcd_data import restart_etcd_empty
 from harness.exports import build_export
 from harness.runbook import (
+    DIMENSION,
     SETTINGS,
     SmallIndex,
     list_runbook_commands,
@@ -208,6 +210,18 @@ def test_adoption_does_not_undo_a_rollback(start_cluster, later_command):
         index.build_export()
     assert "version 3 of index items, which version 1 replaces" in restore_and_adopt_backup(cluster)
     index.check_rows(index.delete_row(2))
+
+
+@pytest.mark.parametrize("later_command", ["rebuild", "recalibrate"])
+def test_adoption_does_not_undo_the_rollback_of_a_rebuild(start_cluster, later_command):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    cluster.run("rebuild", "items", retrain=True)
+    back_up_store(cluster)
+    cluster.run("rollback", "items")
+    np.save(cluster.directory / "queries.npy", embed(1, IDS, dimension=DIMENSION))
+    cluster.run(later_command, "items", queries=cluster.directory / "queries.npy")
+    assert "version 3 of index items, which version 1 replaces" in restore_and_adopt_backup(cluster)
 
 
 def test_restore_without_etcd_after_an_earlier_adoption_serves_the_backup(start_cluster):

@@ -12,7 +12,11 @@ the backup's served version.
 
 **Cost.** Without such a version, only running nodes serve the index until an operator builds or publishes one.
 
-**Limits.** Two spaces that release 0.5.0 built have one id, and the lost version cannot be compared. A version is therefore also skipped if a later export was
-published without a comparison. That misses a change whose versions have all expired since.
+**Spaces of release 0.5.0.** They all have one id, and the lost version cannot be compared. Skipping a version if a later export was published without a comparison missed a change whose
+first version had expired. If the backup has an export of that release, a replacement now needs a chain of recorded comparisons to the lost version. Otherwise the command names the version
+that it skipped, which `publish --allow-space-change` serves.
 
-**Tests.** `test_adoption_does_not_publish_a_version_of_another_space` and the two tests after it.
+**A rolled-back rebuild** has the export of the lost version, and was published again. An ancestor of the lost version is now preferred, and the rolled-back version is excluded.
+After a further rebuild and the expiry of the versions in between, nothing records that rollback. The rebuild, which has the same rows, can then return.
+
+**Tests.** `test_adoption_does_not_publish_a_version_of_another_space` and the three tests after it, and `StoreAdoptionTest`.

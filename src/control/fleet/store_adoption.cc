@@ -1,6 +1,7 @@
 #include "control/fleet/store_adoption.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include <absl/strings/match.h>
@@ -15,6 +16,7 @@
 #include "catalog/records.h"
 #include "catalog/replication/catalog_store.h"
 #include "catalog/version_lineage.h"
+#include "control/fleet/build_log.h"
 #include "control/fleet/missing_upserts.h"
 #include "control/fleet/publication.h"
 #include "storage/objects/version_files.h"
@@ -114,36 +116,103 @@ void UnloadLostVersions(const std::string& model_tag, const std::set<uint64_t>& 
   }
 }
 
-// Whether an export after that of `earlier`, up to that of `later`, was published without a
-// comparison. The space id 0 does not show that change in the versions of release 0.5.0.
-bool MayHaveChangedSpace(const pb::IndexRecord& index, const pb::VersionRecord& earlier,
-                         const pb::VersionRecord& later) {
-  return later.space_id() == 0 &&
-         std::any_of(index.versions().begin(), index.versions().end(), [&](const auto& entry) {
-           const pb::VersionRecord& record = entry.second;
-           return SharesUpserts(record, later) && record.same_space_build_version() == 0 &&
-                  record.was_publication_requested() && !record.has_refusal() &&
-                  GetInputVersion(record) > GetInputVersion(earlier) &&
-                  GetInputVersion(record) <= GetInputVersion(later);
-         });
+// Whether `index` lists an export of `model_tag` that release 0.5.0 or an earlier one has read.
+bool HasExportWithoutSpaceId(const pb::IndexRecord& index, const std::string& model_tag) {
+  return std::any_of(index.versions().begin(), index.versions().end(), [&](const auto& entry) {
+    const pb::BuildLogEntry* build = FindBuildLogEntry(index, GetInputVersion(entry.second));
+    return entry.second.summary().model_tag() == model_tag &&
+           (build == nullptr || !build->has_model_tag());
+  });
 }
 
-// Returns the intact version that is closest to the lost served version of `model_tag`, or 0: one
-// with its export, with that of the standby, or the one that `stored` serves.
-uint64_t FindReplacement(const pb::IndexRecord& stored, const std::string& model_tag,
+// Returns the input versions that the recorded comparisons place in the space of `record`.
+std::set<uint64_t> ListComparedInputs(const pb::IndexRecord& stored, const pb::IndexRecord& index,
+                                      const pb::VersionRecord& record) {
+  std::vector<const pb::VersionRecord*> records;
+  std::map<uint64_t, uint64_t> inputs_by_build;
+  for (const pb::IndexRecord* source : {&stored, &index}) {
+    for (const auto& [version, each] : source->versions()) {
+      records.push_back(&each);
+      inputs_by_build[each.summary().build_version()] = GetInputVersion(each);
+    }
+  }
+  std::set<uint64_t> inputs = {GetInputVersion(record)};
+  for (size_t input_count = 0; std::exchange(input_count, inputs.size()) != inputs.size();) {
+    for (const pb::VersionRecord* each : records) {
+      const uint64_t build = each->same_space_build_version();
+      if (build == 0) continue;
+      const uint64_t other_input = inputs_by_build.try_emplace(build, build).first->second;
+      if (inputs.contains(other_input) || inputs.contains(GetInputVersion(*each))) {
+        inputs.insert({other_input, GetInputVersion(*each)});
+      }
+    }
+  }
+  return inputs;
+}
+
+// Whether `earlier` and `later` may be in different spaces although they have the same space id.
+// Release 0.5.0 gives every space the id 0, and so do concurrent first builds.
+bool MayHaveChangedSpace(const pb::IndexRecord& stored, const pb::IndexRecord& index,
+                         const pb::VersionRecord& earlier, const pb::VersionRecord& later) {
+  if (later.space_id() != 0) return false;
+  if (HasExportWithoutSpaceId(stored, later.summary().model_tag())) {
+    return !ListComparedInputs(stored, index, later).contains(GetInputVersion(earlier));
+  }
+  return std::any_of(index.versions().begin(), index.versions().end(), [&](const auto& entry) {
+    const pb::VersionRecord& record = entry.second;
+    return SharesUpserts(record, later) && record.same_space_build_version() == 0 &&
+           record.was_publication_requested() && !record.has_refusal() &&
+           GetInputVersion(record) > GetInputVersion(earlier) &&
+           GetInputVersion(record) <= GetInputVersion(later);
+  });
+}
+
+// Whether the last rollback of `tag` has withdrawn `version`, or the version that it compacts.
+bool IsRolledBack(const pb::IndexRecord& index, const pb::TagRecord& tag, uint64_t version) {
+  if (!tag.is_rolled_back() || tag.previous_version() == 0) return false;
+  const uint64_t input = GetInputVersion(index.versions().at(tag.previous_version()));
+  if (input != GetInputVersion(index.versions().at(tag.current_version()))) {
+    return GetInputVersion(index.versions().at(version)) == input;
+  }
+  return GetOriginalVersion(index, version) == GetOriginalVersion(index, tag.previous_version());
+}
+
+// Returns the newest of `candidates` that is, apart from compactions, the nearest ancestor of
+// `version` among them, or 0.
+uint64_t FindAncestor(const pb::IndexRecord& index, uint64_t version,
+                      const std::set<uint64_t>& candidates) {
+  for (version = GetOriginalVersion(index, version); version != 0;) {
+    const auto is_equivalent = [&](uint64_t candidate) {
+      return GetOriginalVersion(index, candidate) == version &&
+             !IsUnfinishedCompaction(index.versions().at(candidate));
+    };
+    const auto newest = std::find_if(candidates.rbegin(), candidates.rend(), is_equivalent);
+    if (newest != candidates.rend()) return *newest;
+    const auto record = index.versions().find(version);
+    if (record == index.versions().end() || record->second.original_version() >= version) break;
+    version = record->second.original_version();
+  }
+  return 0;
+}
+
+// Returns the one of `candidates` that is closest to the lost served version of `tag`, or 0: an
+// ancestor, another with its export, one with that of the standby, or the one that `stored` serves.
+uint64_t FindReplacement(const pb::IndexRecord& stored, const pb::TagRecord& tag,
                          std::set<uint64_t> candidates, const pb::IndexRecord& index) {
-  const pb::TagRecord& tag = index.tags().at(model_tag);
   const pb::VersionRecord& lost = index.versions().at(tag.current_version());
   std::erase_if(candidates, [&](uint64_t version) {
     if (!index.versions().contains(version)) return true;
     const pb::VersionRecord& record = index.versions().at(version);
     // The operator has returned from a later export to that of the lost version.
     return record.summary().base_revision() < index.trimmed_revision() ||
-           GetInputVersion(record) > GetInputVersion(lost) || !SharesUpserts(record, lost) ||
-           MayHaveChangedSpace(index, record, lost) ||
-           record.summary().metric() != lost.summary().metric();
+           GetInputVersion(record) > GetInputVersion(lost) || IsRolledBack(index, tag, version) ||
+           !SharesUpserts(record, lost) || record.summary().metric() != lost.summary().metric();
   });
+  const std::string& model_tag = lost.summary().model_tag();
   if (const uint64_t version = FindEquivalentVersion(index, model_tag, candidates)) return version;
+  if (const uint64_t version = FindAncestor(index, tag.current_version(), candidates)) {
+    return version;
+  }
   const uint64_t stored_version = FindEquivalentVersion(stored, model_tag, candidates);
   for (const uint64_t loaded_version : {tag.current_version(), tag.previous_version()}) {
     if (loaded_version == 0) continue;
@@ -159,15 +228,27 @@ uint64_t FindReplacement(const pb::IndexRecord& stored, const std::string& model
   return stored_version;
 }
 
-// Returns the sentence that describes the change.
+// Returns the sentence that describes the change. `tag` is the record from before the adoption.
 absl::StatusOr<std::string> ReplaceLostVersion(const pb::IndexRecord& stored,
-                                               const std::string& model_tag,
+                                               const pb::TagRecord& tag,
                                                const std::set<uint64_t>& intact_versions,
                                                const Catalog& catalog, pb::IndexRecord& index) {
-  const uint64_t lost_version = FindCurrentVersion(index, model_tag);
+  const uint64_t lost_version = tag.current_version();
+  const pb::VersionRecord& lost = index.versions().at(lost_version);
+  const std::string model_tag = lost.summary().model_tag();
   const std::string loss =
       absl::StrFormat("The store lacks version %d of index %s", lost_version, index.name());
-  const uint64_t version = FindReplacement(stored, model_tag, intact_versions, index);
+  std::set<uint64_t> candidates = intact_versions;
+  std::erase_if(candidates, [&](uint64_t candidate) {
+    return index.versions().contains(candidate) &&
+           MayHaveChangedSpace(stored, index, index.versions().at(candidate), lost);
+  });
+  const uint64_t version = FindReplacement(stored, tag, candidates, index);
+  std::string reason;
+  if (const uint64_t skipped_version = FindReplacement(stored, tag, intact_versions, index)) {
+    reason = absl::StrFormat(" No record shows that version %d is in its embedding space.",
+                             skipped_version);
+  }
   MarkVersionAsDamaged(index, lost_version, version);
   if (version != 0) {
     v1::PublishRequest request;
@@ -179,12 +260,14 @@ absl::StatusOr<std::string> ReplaceLostVersion(const pb::IndexRecord& stored,
   }
   if (IsLoadedOnAnyNode(index.versions().at(lost_version), catalog)) {
     return loss +
-           ", which only running nodes can serve; build it again, or publish another version.";
+           ", which only running nodes can serve; build it again, or publish another version." +
+           reason;
   }
   RETURN_IF_ERROR(UnpublishTag(index, model_tag));
   // The next build cannot be compared with a missing version.
   index.mutable_unpublished_tags()->at(model_tag).clear_last_served_version();
-  return loss + ", so its model tag is unpublished; publish another version, or build it again.";
+  return loss + ", so its model tag is unpublished; publish another version, or build it again." +
+         reason;
 }
 
 void EraseLostVersions(const std::set<uint64_t>& intact_versions, pb::IndexRecord& index) {
@@ -398,11 +481,11 @@ absl::StatusOr<std::vector<std::string>> AdoptStoredIndex(const pb::IndexRecord&
   std::set<std::string> model_tags;
   for (const auto& [model_tag, tag] : index.tags()) model_tags.insert(model_tag);
   for (const std::string& model_tag : model_tags) {
+    const pb::TagRecord tag = index.tags().at(model_tag);
     UnloadLostVersions(model_tag, intact_versions, index);
-    const uint64_t version = FindCurrentVersion(index, model_tag);
-    if (version == 0 || intact_versions.contains(version)) continue;
+    if (tag.current_version() == 0 || intact_versions.contains(tag.current_version())) continue;
     ASSIGN_OR_RETURN(changes.emplace_back(),
-                     ReplaceLostVersion(stored, model_tag, intact_versions, catalog, index));
+                     ReplaceLostVersion(stored, tag, intact_versions, catalog, index));
   }
   EraseLostVersions(intact_versions, index);
   index.clear_stored_versions();
