@@ -54,7 +54,16 @@ fewer than 1 of n builds, at any rate.
 
 ## Limits
 
-No exact check exists. An export that lacks the last insert, and one whose source has removed that row, are the same bytes.
+No exact check exists. Let the log have the inserts of the rows a, b and c at the revisions 1 to 3, and let a build state the revision 3.
+
+- In one history the source removes a, the export is read, and then c is inserted. The revision is too high, and c is lost.
+- In the other the source removes a and c after all three inserts, and then the export is read. The export is correct.
+
+Both have the same log, the same stored versions and an export with only b. Any check therefore either misses the first or refuses the second, and refusing it means refusing every
+export of a source that removes a row without a `delete`. Only the source can tell them apart, by reading the revision before its export.
+
+A write beyond the last 131,072 ids is decidable, but only matters if fewer than 256 of the last 65,536 written rows have changed. Comparing every id in rounds of 65,536 would read the
+last 1 GiB of the log twice in each round. By arithmetic, that is 32 rounds and 4 million lookups at 128 dimensions, in every daily publication of a writer that repeats unchanged rows. It was not built.
 
 The check misses lost updates and replacements whose earlier values no stored version has, lost writes that are a minority of every suffix or
 no more than the source usually undoes, those outside the sample or before the last 1 GiB, and trimmed ones. It compares nothing if the log or the served manifest is damaged, because a build

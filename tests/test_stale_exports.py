@@ -187,6 +187,27 @@ def test_lost_writes_are_found_before_more_ids_than_the_check_compares(cluster):
     assert "sampled writes from revision 1 on" in error
 
 
+@pytest.mark.xfail(reason="older ids are only sampled", raises=AssertionError, strict=True)
+def test_single_lost_write_is_found_before_more_ids_than_the_check_compares(cluster):
+    source = Source(cluster, "unsampled")
+    options = source.export_rows()
+    source.delete_row(1)
+    for ids in np.split(10**6 + np.arange(300_000), 30):
+        revision = source.client.update("unsampled", ids, {"price": np.zeros_like(ids)})
+    cluster.run("build", "unsampled", check=False, **options | {"as_of_revision": revision})
+    assert not source.client.get("unsampled", [1], timeout=60).found[0]
+
+
+@pytest.mark.xfail(
+    reason="the export equals one from before the insert", raises=AssertionError, strict=True
+)
+def test_source_may_undo_its_last_write(cluster):
+    source = Source(cluster, "undone_last")
+    source.insert_row(0)
+    del source.rows[ROW_COUNT]
+    assert cluster.run("build", "undone_last", check=False, **source.export_rows()).returncode == 0
+
+
 def test_only_changed_row_of_a_large_call_is_found(cluster):
     source = Source(cluster, "large")
     source.insert_row(0)

@@ -65,7 +65,7 @@ class FakeCatalog final : public LogCatalog {
     return absl::OkStatus();
   }
   absl::Status CheckStoreIsCurrent(const std::string& /*index*/) override {
-    return absl::OkStatus();
+    return is_store_current ? absl::OkStatus() : absl::FailedPreconditionError("not adopted");
   }
 
   std::mutex mutex;
@@ -77,6 +77,7 @@ class FakeCatalog final : public LogCatalog {
   }
 
   std::atomic<bool> has_old_node = false;
+  std::atomic<bool> is_store_current = true;
   std::atomic<uint64_t> term = 0;
   std::atomic<bool> is_leader = true;
   std::atomic<bool> has_writes = false;
@@ -198,6 +199,16 @@ TEST_F(LogServiceTest, DeliversConcurrentWritesOnceAndInOrderAcrossLeaders) {
   EXPECT_EQ(Subscriber(follower_, 1000).WaitForIds(kCallCount - 999),
             std::vector(ids_by_revision.begin() + 1000, ids_by_revision.end()));
   EXPECT_EQ(follower_.ReadHeadRevision("items").value(), kCallCount + 1);
+}
+
+TEST_F(LogServiceTest, RefusesWritesBetweenTheRepairOfTheLogAndTheEndOfAnAdoption) {
+  catalog_->is_store_current = false;
+  const auto backup = catalog_->GetIndexRecord("items");
+  ASSERT_OK(leaders_.back()->RepairLog("items", backup.get()).status());
+  EXPECT_THAT(AppendId(2), IsError(StatusCode::kFailedPrecondition, "not adopted"));
+  catalog_->is_store_current = true;
+  EXPECT_TRUE(WaitUntil([&] { return AppendId(3).ok(); }));
+  EXPECT_THAT(Subscriber(follower_).WaitForIds(2), ElementsAre(1, 3));
 }
 
 TEST_F(LogServiceTest, ALeaderProvesFreshnessWithoutTheStoreUntilItIsDeposed) {

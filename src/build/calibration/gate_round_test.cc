@@ -29,6 +29,7 @@ class GateRoundTest : public testing::Test {
     std::vector<const pb::QuerySample*> pointers;
     for (pb::QuerySample& sample : samples) {
       sample.set_weight(1);
+      sample.set_has_precise_lists(has_precise_lists_);
       sample.add_vector(static_cast<float>(std::max(pointers.size() + 1, repeat_count_)));
       while (sample.curves_size() < kMaxCurveCount) {
         pb::RecallCurve& curve = *sample.add_curves();
@@ -49,6 +50,7 @@ class GateRoundTest : public testing::Test {
 
   pb::CalibrationState state_;
   CalibrationAttempt attempt_;
+  bool has_precise_lists_ = false;
   // The first this many queries have the same vector.
   size_t repeat_count_ = 0;
   // The first this many queries have the same nearest row.
@@ -120,6 +122,23 @@ TEST_F(GateRoundTest, AuditedRequestsBelowTheRangeGetMoreBits) {
   EXPECT_THAT(ApplyGateToRecalls(30, 0.85F, 0.95F, kCurveIndexOfK10), is_too_coarse);
   attempt_.can_add_bits = false;
   EXPECT_TRUE(ApplyGateToRecalls(510, 0.85F, 0.95F, kCurveIndexOfK10).value());
+}
+
+TEST_F(GateRoundTest, UnprovenKAboveTheLimitMovesToThePreciseListsOnlyForAMeasuredShortfall) {
+  constexpr int kCurveIndexOfK10 = 4;
+  has_precise_lists_ = true;
+  const pb::CalibrationState initial_state = state_;
+  const auto find_max_unproven_k = [&](size_t low_count, uint32_t unproven_k_limit) {
+    state_ = initial_state;
+    attempt_.unproven_k_limit = unproven_k_limit;
+    EXPECT_TRUE(ApplyGateToRecalls(low_count, 0.85F, 0.95F, kCurveIndexOfK10).value());
+    return state_.model().max_unproven_k();
+  };
+  // The mean is 0.901 with 490 low recalls, and 0.899 with 510.
+  EXPECT_EQ(find_max_unproven_k(490, /*unproven_k_limit=*/0), 0);
+  EXPECT_EQ(find_max_unproven_k(490, /*unproven_k_limit=*/2), 2);
+  EXPECT_GE(find_max_unproven_k(490, /*unproven_k_limit=*/UINT32_MAX), 10);
+  EXPECT_GE(find_max_unproven_k(510, /*unproven_k_limit=*/0), 10);
 }
 
 }  // namespace
