@@ -86,6 +86,55 @@ def test_stored_version_keeps_its_columns_beside_a_running_build(cluster, tmp_pa
     assert np.allclose(rows.vectors, VECTORS, atol=0.01)
 
 
+@pytest.mark.parametrize("has_writes", [False, True])
+def test_build_records_no_inherited_column_that_its_input_lacks(cluster, tmp_path, has_writes):
+    index = f"recorded{has_writes:d}"
+    path = write_table(tmp_path / "items.parquet", sku=IDS, old=list(VECTORS))
+    cluster.build(index, path, id_column="sku", embedding_column="old", **OPTIONS)
+    if has_writes:
+        cluster.connect().delete(index, [10**6], timeout=60)
+    path = write_table(tmp_path / "items.parquet", id=IDS, new=list(-VECTORS))
+    cluster.build(index, path, allow_space_change=True, **OPTIONS)
+    path = write_table(tmp_path / "a.parquet", id=IDS, old=list(VECTORS), new=list(-VECTORS))
+    assert "--embedding-column" in cluster.run_failing("upsert", index, input=path)
+    cluster.run("delete", index, ids=write_table(tmp_path / "b.parquet", id=[0], sku=[1]))
+    assert read_rows(cluster, index, [0, 1]).found.tolist() == [False, True]
+
+
+@pytest.mark.parametrize("command", ["delete", "upsert", "build"])
+def test_id_beside_another_spelling_of_the_id_column_is_refused(cluster, tmp_path, command):
+    index = f"spelled-{command}"
+    path = write_table(tmp_path / "items.parquet", item_id=IDS, embedding=list(VECTORS))
+    cluster.build(index, path, id_column="item_id", **OPTIONS)
+    path = write_table(tmp_path / "a.parquet", ID=IDS[::-1], ItemId=IDS, embedding=list(VECTORS))
+    option = "ids" if command == "delete" else "input"
+    assert "both 'ItemId' and 'ID'" in cluster.run_failing(command, index, **{option: path})
+
+
+def test_upsert_takes_no_other_column_once_the_index_has_another_model(cluster, tmp_path):
+    path = write_table(tmp_path / "items.parquet", id=IDS, v1=list(VECTORS), v2=list(-VECTORS))
+    changes_path = write_table(tmp_path / "changes.parquet", id=IDS, embedding=list(VECTORS))
+    cluster.build("fallback", path, model_tag="v1", embedding_column="v1", **OPTIONS)
+    revision = cluster.run_json("upsert", "fallback", input=changes_path)["revision"]
+    options = {"model_tag": "v2", "embedding_column": "v2", "as_of_revision": revision}
+    cluster.build("fallback", path, **options, **OPTIONS)
+    error = cluster.run_failing("upsert", "fallback", input=changes_path, model_tag="v2")
+    assert "the column 'v2', which the file lacks" in error
+
+
+def test_upsert_is_not_continued_for_another_model(cluster, tmp_path):
+    for tag, vectors in [("v1", VECTORS), ("v2", -VECTORS)]:
+        path = write_table(tmp_path / "items.parquet", id=IDS, embedding=list(vectors))
+        cluster.build("continued", path, model_tag=tag, **OPTIONS)
+    path = write_table(tmp_path / "changes.parquet", id=IDS[:5], embedding=list(VECTORS[:5]))
+    checksum = cluster.run_json("upsert", "continued", input=path)["written_rows_checksum"]
+    path = write_table(path, id=IDS, embedding=list(VECTORS))
+    options = {"input": path, "skip_rows": 5, "skipped_rows_checksum": checksum}
+    cluster.run("upsert", "continued", **options)
+    cluster.run("set-default", "continued", model_tag="v2")
+    assert "wrote for another model" in cluster.run_failing("upsert", "continued", **options)
+
+
 def test_upsert_stops_when_the_default_tag_changes(cluster, tmp_path):
     for tag in ("v1", "v2"):
         path = write_table(tmp_path / "items.parquet", id=IDS, v1=list(VECTORS), v2=list(-VECTORS))

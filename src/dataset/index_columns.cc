@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
@@ -12,6 +13,15 @@
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+// Returns the letters and digits of `name`, in lowercase.
+std::string NormalizeColumnName(std::string name) {
+  std::erase_if(name, [](char c) { return absl::ascii_ispunct(c) || absl::ascii_isspace(c); });
+  return absl::AsciiStrToLower(name);
+}
+
+}  // namespace
 
 IndexColumns GetIndexColumns(const pb::VersionManifest& manifest) {
   const pb::InputSource& source = manifest.source();
@@ -57,16 +67,36 @@ absl::StatusOr<std::string> InheritIdColumn(const IndexColumns& index,
                                             std::span<const std::string> column_names) {
   std::string id_column = InheritColumn(index.id_column, column_names);
   const auto default_column = std::ranges::find_if(column_names, IsDefaultIdColumn);
-  if (!id_column.empty() || !index.may_have_unused_id_column ||
-      default_column == column_names.end()) {
-    return id_column;
+  if (!id_column.empty() || default_column == column_names.end()) return id_column;
+  for (const std::string& name : column_names) {
+    if (index.id_column.empty() || name == *default_column ||
+        NormalizeColumnName(name) != NormalizeColumnName(index.id_column)) {
+      continue;
+    }
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the index has the ids of the column '%s', and the file has both '%s' and '%s'; pass "
+        "--id-column",
+        index.id_column, name, *default_column));
   }
+  if (!index.may_have_unused_id_column) return id_column;
   return absl::InvalidArgumentError(absl::StrFormat(
       "the index has the ids of %1$s, so the column '%2$s' may hold another key; pass --id-column "
       "%2$s if it holds the ids",
       index.id_column.empty() ? "--ids or --row-index-ids"
                               : "the column '" + index.id_column + "', which the file lacks",
       *default_column));
+}
+
+absl::StatusOr<std::string> InheritEmbeddingColumn(const IndexColumns& index,
+                                                   std::span<const std::string> column_names) {
+  std::string column = InheritColumn(index.embedding_column, column_names);
+  if (column == index.embedding_column || column_names.empty() || !index.has_other_models) {
+    return column;
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the model has the vectors of the column '%s', which the file lacks, and another column may "
+      "hold those of another model of the index; pass --embedding-column",
+      index.embedding_column));
 }
 
 absl::Status CheckPartitionIsBelowInput(std::string_view path, std::string_view attribute,

@@ -20,6 +20,8 @@ struct IndexColumns {
   std::string embedding_column;
   // Whether the input of the build may have had a column "id" with other values than the ids.
   bool may_have_unused_id_column = false;
+  // Whether the index has or had another model, whose vectors may be in another column.
+  bool has_other_models = false;
   std::vector<std::string> attribute_names;
 };
 
@@ -42,6 +44,11 @@ std::string InheritColumn(const std::string& index_column,
 // the default could select another key.
 absl::StatusOr<std::string> InheritIdColumn(const IndexColumns& index,
                                             std::span<const std::string> column_names);
+
+// InheritColumn for a file whose vectors must be of the index's model. Returns INVALID_ARGUMENT if
+// the default could select those of another.
+absl::StatusOr<std::string> InheritEmbeddingColumn(const IndexColumns& index,
+                                                   std::span<const std::string> column_names);
 
 // For an `attribute` that the command does not name, and that the file at `path` lacks. Returns
 // INVALID_ARGUMENT if its partition directory is one of `input_paths` or above one, since that name

@@ -63,7 +63,10 @@ absl::StatusOr<VectorReaderOptions> CreateReaderOptions(const WriteInputOptions&
                              .ignores_ids = options.ids_file || options.first_row_id,
                              .ignores_vectors = options.dimension == 0};
   if (result.embedding_column.empty() && !result.ignores_vectors) {
-    result.embedding_column = InheritColumn(options.index_columns.embedding_column, column_names);
+    absl::StatusOr<std::string> column =
+        InheritEmbeddingColumn(options.index_columns, column_names);
+    RETURN_IF_ERROR(AddContext(column.status(), file.path));
+    result.embedding_column = *std::move(column);
   }
   if (result.id_column.empty() && !result.ignores_ids) {
     absl::StatusOr<std::string> id_column = InheritIdColumn(options.index_columns, column_names);

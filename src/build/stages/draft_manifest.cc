@@ -107,6 +107,13 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   manifest.set_has_signed_ids(has_signed_ids);
   manifest.set_base_revision(history.spec().base_revision());
   manifest.set_has_explicit_ids(input.has_ids());
+  // The input may have lacked an inherited column.
+  if (history.spec().inherits_embedding_column()) {
+    manifest.mutable_source()->set_embedding_column(input.embedding_column());
+  }
+  if (history.spec().inherits_id_column()) {
+    manifest.mutable_source()->set_id_column(input.id_column());
+  }
   if (input.has_has_unused_id_column()) {
     manifest.mutable_source()->set_has_unused_id_column(input.has_unused_id_column());
   }

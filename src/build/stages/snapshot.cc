@@ -109,7 +109,10 @@ absl::Status ClearAbsentInheritedColumns(const pb::BuildSpec& spec,
   if (spec.inherits_embedding_column()) {
     snapshot.set_embedding_column(InheritColumn(spec.embedding_column(), columns));
   }
-  if (spec.inherits_id_column()) snapshot.set_id_column(InheritColumn(spec.id_column(), columns));
+  if (spec.inherits_id_column()) {
+    ASSIGN_OR_RETURN(*snapshot.mutable_id_column(),
+                     InheritIdColumn({.id_column = spec.id_column()}, columns));
+  }
   return absl::OkStatus();
 }
 

@@ -57,6 +57,7 @@ absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
                             .index_columns = GetIndexColumns(manifest),
                             .metric = manifest.metric(),
                             .dimension = manifest.dimension()};
+  options.index_columns.has_other_models = schema.has_other_models();
   const WriteSchema served = GetWriteSchema(manifest);
   for (const auto& [name, type_name] : served.attributes) {
     options.attributes.push_back({name, type_name});

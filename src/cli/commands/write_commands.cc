@@ -130,7 +130,7 @@ absl::StatusOr<uint64_t> ReadLastDroppedVersion(const ClusterConnection& cluster
 }
 
 // Returns the checksum of the skipped rows, or an error if an earlier command wrote other ones, or
-// wrote them to an index that has since been dropped.
+// wrote them for another model or to an index that has since been dropped.
 absl::StatusOr<uint64_t> SkipRows(const ClusterConnection& cluster, WriteOperation operation,
                                   const WriteArguments& arguments, const RowSource& source) {
   uint64_t checksum = HashBytes(absl::StrCat(arguments.index, "/", arguments.model_tag, "/",
@@ -139,6 +139,9 @@ absl::StatusOr<uint64_t> SkipRows(const ClusterConnection& cluster, WriteOperati
   // An error of a command that skips no row can only cause the refusal of its continuation.
   const absl::StatusOr<uint64_t> dropped_version = ReadLastDroppedVersion(cluster, arguments);
   checksum = CombineHashes(checksum, dropped_version.value_or(0));
+  if (operation == WriteOperation::kUpsert) {
+    checksum = CombineHashes(checksum, source.space_fingerprint);
+  }
   const uint64_t row_count = arguments.skipped_row_count;
   if (row_count == 0) return checksum;
   RETURN_IF_ERROR(dropped_version.status());
@@ -155,8 +158,8 @@ absl::StatusOr<uint64_t> SkipRows(const ClusterConnection& cluster, WriteOperati
   if (FormatChecksum(checksum) == arguments.skipped_rows_checksum) return checksum;
   return absl::InvalidArgumentError(absl::StrFormat(
       "the first %d rows do not match --skipped-rows-checksum %s, so the interrupted command had "
-      "other files, columns or arguments, or the index was dropped since; repeat it from the first "
-      "row, with a new request id",
+      "other files, columns or arguments, wrote for another model, or the index was dropped since; "
+      "repeat it from the first row, with a new request id",
       row_count, arguments.skipped_rows_checksum));
 }
 

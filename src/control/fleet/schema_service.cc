@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <future>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -61,6 +62,17 @@ uint64_t FindLatestExport(const pb::IndexRecord& index, const WriteSchema& pendi
     latest_build = std::max(latest_build, {!is_cancelled, build.version()});
   }
   return latest_build.second;
+}
+
+bool HasSeveralModels(const pb::IndexRecord& index, const PendingSchemas& pending_schemas) {
+  std::set<std::string> model_tags;
+  for (const auto& [version, record] : index.versions()) {
+    if (record.space_id() != 0) return true;
+    model_tags.insert(record.summary().model_tag());
+  }
+  for (const auto& [model_tag, schema] : pending_schemas) model_tags.insert(model_tag);
+  for (const auto& [model_tag, tag] : index.unpublished_tags()) model_tags.insert(model_tag);
+  return model_tags.size() > 1;
 }
 
 void ClearLists(pb::VersionManifest& manifest) {
@@ -139,6 +151,7 @@ class SchemaService final : public pb::SchemaService::Service {
     ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet->ReadIndexRecord(request.index()));
     if (request.version() != 0) return ReadVersion(index, request.version(), schema);
     const PendingSchemas pending_schemas = ListPendingSchemas(index);
+    schema.set_has_other_models(HasSeveralModels(index, pending_schemas));
     uint64_t version = FindServedVersion(index, request.model_tag());
     if (version == 0 && !request.model_tag().empty() &&
         pending_schemas.contains(request.model_tag())) {

@@ -1,0 +1,14 @@
+# Write commands took the column of another model or key
+
+**Found by** an independent test of the clients. Each case exited with 0.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| After `set-default`, the printed continuation of an `upsert` wrote 1,000 of 1,000 checked rows to the other model | The checksum had the tag argument, but not the model that it resolved to | It includes the space fingerprint |
+| `upsert --model-tag v2` wrote `embedding_v1` if no row had `embedding_v2` | The fallback to the only list | It is refused in an index that has or had another model. Always refusing would break jobs of one model that build and write from different names |
+| After a build from other columns, writes used those of the version before | The manifest recorded the inherited names although the input lacked them | It records the names that the build used |
+| A file with `ID` and `ITEM_ID` changed the rows of `ID` in an index of `item_id` | Only the default was matched in any letter case | `id` beside another spelling of the index's column is refused, also in a build |
+
+**Limits.** The name of an inferred embedding column is not recorded, so an upsert for such a version infers its column too.
+
+**Tests.** `test_build_records_no_inherited_column_that_its_input_lacks` and the three tests after it.
