@@ -11,6 +11,6 @@ acknowledged, and that version never applied them. If a node reported first, all
 revision and every report. `repair-log` gives up lost writes, and revisions then jump to the Unix time.
 
 **Cost.** Up to two etcd writes a second while writes arrive. A new leader's first write waits up to 2 s for a node that
-holds its lease but does not poll. A loss is undetected if the leader and all nodes are killed within 0.5 s of the write.
+holds its lease but does not poll. [A later fix](last-write-has-one-record.md) records the head before the acknowledgement.
 
 **Tests.** `tests/test_lost_log_objects.py`, `LogRepairTest`.

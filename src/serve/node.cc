@@ -29,6 +29,7 @@
 #include "util/check_range.h"
 #include "util/process_memory.h"
 #include "util/status_macros.h"
+#include "writelog/head_file.h"
 #include "writelog/head_record.h"
 
 namespace flashvec {
@@ -165,17 +166,21 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     std::vector<clockid_t> query_clocks;
     query_clocks.reserve(threads_.size());
     for (const auto& thread : threads_) query_clocks.push_back(thread->GetCpuClock());
+    head_file_ = std::make_unique<HeadFile>(options_.state.state_directory / "log-heads", store);
     log_follower_ = std::make_unique<PollingFollower>(
         store, *log_client_, options_.state.node_id,
-        [&etcd](const std::string& index) {
-          return FindLogHead(ReadLogHeads(etcd).value_or(pb::LogHeads()), index).value_or(0);
+        [this, &etcd](const std::string& index) {
+          return std::max(
+              FindLogHead(ReadLogHeads(etcd).value_or(pb::LogHeads()), index).value_or(0),
+              head_file_->FindHead(index));
         },
         std::move(query_clocks));
     options_.state.log_follower = log_follower_.get();
-    write_service_ = std::make_unique<WriteService>(*log_client_, *log_follower_, [this] {
-      const NodeState* state = published_state_;
-      return state == nullptr ? nullptr : state->GetView();
-    });
+    write_service_ =
+        std::make_unique<WriteService>(*log_client_, *log_follower_, *head_file_, [this] {
+          const NodeState* state = published_state_;
+          return state == nullptr ? nullptr : state->GetView();
+        });
     return absl::OkStatus();
   }
 
@@ -254,6 +259,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   std::unique_ptr<GroupCache> group_cache_;
   TrafficSampler sampler_{options_.audit};
   std::unique_ptr<LogClient> log_client_;
+  std::unique_ptr<HeadFile> head_file_;
   std::unique_ptr<PollingFollower> log_follower_;
   std::unique_ptr<WriteService> write_service_;
   std::mutex view_mutex_;

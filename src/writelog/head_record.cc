@@ -8,8 +8,12 @@
 namespace flashvec {
 namespace {
 
-// About 90 MB in three hours of history. It allows two records a second for 250 logs.
+// About 90 MB in three hours of history. It allows 70 records a second for one log, and two for
+// 250.
 constexpr double kMaxBytesPerSecond = 8 << 10;
+constexpr Duration kMaxBurstDuration = std::chrono::minutes(10);
+// What etcd stores with each value.
+constexpr size_t kOverheadBytes = 100;
 
 }  // namespace
 
@@ -49,27 +53,34 @@ void HeadRecord::RaiseHead(std::string_view index, uint64_t revision) {
   ++change_count_;
 }
 
-absl::Status HeadRecord::StoreHeads() {
-  if (const std::lock_guard lock(mutex_); stored_change_count_ == change_count_) {
-    return absl::OkStatus();
-  }
+absl::Status HeadRecord::StoreHeadsIfDueAt(TimePoint time) {
+  std::unique_lock lock(mutex_);
+  const uint64_t required_change_count = change_count_;
+  const auto needs_write = [&] {
+    return stored_change_count_ < required_change_count && due_time_ <= time;
+  };
+  if (!needs_write()) return absl::OkStatus();
+  lock.unlock();
   RETURN_IF_ERROR(LoadHeads());
   const std::lock_guard write_lock(write_mutex_);
-  std::unique_lock lock(mutex_);
+  lock.lock();
+  if (!needs_write()) return absl::OkStatus();
+  // Callers that have waited for a failed write must not each wait for another timeout.
+  if (failure_time_ > time) return absl::UnavailableError("etcd has not stored the log heads");
   const pb::LogHeads heads = heads_;
   const uint64_t change_count = change_count_;
-  due_time_ =
-      Clock::now() + FromSeconds(static_cast<double>(heads.ByteSizeLong()) / kMaxBytesPerSecond);
+  const auto byte_count = static_cast<double>(heads.ByteSizeLong() + kOverheadBytes);
+  due_time_ = std::max(due_time_, Clock::now() - kMaxBurstDuration) +
+              FromSeconds(byte_count / kMaxBytesPerSecond);
   lock.unlock();
-  RETURN_IF_ERROR(write_(heads));
+  absl::Status status = write_(heads);
   lock.lock();
-  stored_change_count_ = change_count;
-  return absl::OkStatus();
-}
-
-absl::Status HeadRecord::StoreHeadsIfDue() {
-  if (const std::lock_guard lock(mutex_); Clock::now() < due_time_) return absl::OkStatus();
-  return StoreHeads();
+  if (status.ok()) {
+    stored_change_count_ = change_count;
+  } else {
+    failure_time_ = Clock::now();
+  }
+  return status;
 }
 
 }  // namespace flashvec

@@ -36,13 +36,16 @@ class HeadRecord {
   // `revision` is committed. Does no I/O.
   void RaiseHead(std::string_view index, uint64_t revision);
 
-  // Writes the record if it has changed. Blocks.
-  absl::Status StoreHeads();
-  // The same, unless that would add more than 8 KiB a second to etcd's history.
-  absl::Status StoreHeadsIfDue();
+  // Writes the record if it has changed. Concurrent calls share one write. Blocks.
+  absl::Status StoreHeads() { return StoreHeadsIfDueAt(TimePoint::max()); }
+  // The same, unless the writes so far have added over 8 KiB a second to etcd's history, beyond a
+  // burst of ten minutes.
+  absl::Status StoreHeadsIfDue() { return StoreHeadsIfDueAt(Clock::now()); }
 
  private:
   absl::Status LoadHeads();
+  // Writes nothing if `due_time_` is after `time`.
+  absl::Status StoreHeadsIfDueAt(TimePoint time);
 
   const Reader read_;
   const Writer write_;
@@ -54,7 +57,8 @@ class HeadRecord {
   bool is_loaded_ = false;
   uint64_t change_count_ = 0;
   uint64_t stored_change_count_ = 0;
-  TimePoint due_time_;
+  TimePoint due_time_ = TimePoint::min();
+  TimePoint failure_time_ = TimePoint::min();
 };
 
 }  // namespace flashvec

@@ -308,6 +308,8 @@ void LogLeader::ProcessLog(Log& log, Batch batch) {
   const bool has_lease = GetLeaseTime() - kLeaseDuration < feed_.GetConfirmationTime();
   const absl::Status leadership =
       batch.calls.empty() || has_lease ? absl::OkStatus() : ConfirmLeadership();
+  // The calls are committed, so an error does not fail them. Their nodes record the head too.
+  if (leadership.ok() && !batch.calls.empty()) heads_.StoreHeadsIfDue().IgnoreError();
   for (size_t i = 0; i < batch.calls.size(); ++i) {
     batch.calls[i].on_done(leadership.ok() ? results[i] : MarkOutcomeUnknown(leadership));
   }
@@ -535,7 +537,8 @@ void LogLeader::PublishHead(Log& log) {
   feed_.PublishUpdate(std::move(update));
 }
 
-absl::Status LogLeader::DiscardRecordsIfDropped(const std::string& index) {
+absl::Status LogLeader::DiscardRecordsIfDropped(const std::string& index,
+                                                std::optional<uint64_t> discarded_version) {
   const uint64_t restart_revision = absl::ToUnixMicros(absl::Now());
   const auto find_dropped_version = [&]() -> std::optional<uint64_t> {
     const std::shared_ptr<const pb::IndexRecord> record = catalog_->GetIndexRecord(index);
@@ -551,7 +554,9 @@ absl::Status LogLeader::DiscardRecordsIfDropped(const std::string& index) {
   const std::optional<uint64_t> dropped_version = find_dropped_version();
   if (!dropped_version) return absl::OkStatus();
   ASSIGN_OR_RETURN(const LogEnd end, FindEnd(*log, *catalog_->GetIndexRecord(index)));
-  if (dropped_version == log->discarded_version && end.loss.ok()) return absl::OkStatus();
+  const bool is_discarded =
+      dropped_version == discarded_version || dropped_version == log->discarded_version;
+  if (is_discarded && end.loss.ok()) return absl::OkStatus();
   RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(index));
   RETURN_IF_ERROR(RefreshLog(*log, /*accepts_loss=*/true));
   RETURN_IF_ERROR(log->writer->DiscardRecords(restart_revision));

@@ -85,8 +85,10 @@ class LogLeader {
   // Replaces the earlier one.
   void SetCompactionState(CompactionState state);
 
-  // Makes the log empty if `index` has one and is dropped. Blocks.
-  absl::Status DiscardRecordsIfDropped(const std::string& index);
+  // Makes the log empty if `index` has one and is dropped, unless an earlier leader has done so
+  // when IndexRecord.last_dropped_version was `discarded_version`. Blocks.
+  absl::Status DiscardRecordsIfDropped(const std::string& index,
+                                       std::optional<uint64_t> discarded_version = std::nullopt);
 
   // Like ReadLogRange, but includes a lost end if its extent is known, and notes the head, which
   // may become a base revision. `index` has writes. Blocks.

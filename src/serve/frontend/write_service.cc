@@ -69,9 +69,11 @@ absl::StatusOr<uint64_t> ResolveInvalidWrite(const absl::Status& error,
 
 }  // namespace
 
-WriteService::WriteService(LogClient& client, PollingFollower& follower, ViewSource get_view)
+WriteService::WriteService(LogClient& client, PollingFollower& follower, HeadFile& head_file,
+                           ViewSource get_view)
     : client_(client),
       follower_(follower),
+      head_file_(head_file),
       get_view_(std::move(get_view)),
       store_pool_(kStoreThreadCount),
       validation_pool_(kValidationThreadCount) {}
@@ -148,6 +150,7 @@ void WriteService::Stop() {
   }
   validation_pool_.WaitUntilIdle();
   client_.StopAppends();
+  head_file_.FinishCallbacks();
   store_pool_.WaitUntilIdle();
 }
 
@@ -171,16 +174,26 @@ absl::Status WriteService::StartWrite(pb::WriteKind kind, const Call& call) {
   if (append.ok()) {
     append->set_encoding_hash(lookup.encoding_hash());
     append->set_id_unix_seconds(lookup.id_unix_seconds());
-    client_.StartAppend(*std::move(append), deadline, call.on_done);
+    StartAppend(*std::move(append), deadline, call.on_done);
     return absl::OkStatus();
   }
   if (!may_be_repeated) return append.status();
   // The version that accepted an earlier attempt may no longer be served.
-  client_.StartAppend(std::move(lookup), deadline,
-                      [error = append.status(), on_done = call.on_done](const auto& revision) {
-                        on_done(ResolveInvalidWrite(error, revision));
-                      });
+  StartAppend(std::move(lookup), deadline,
+              [error = append.status(), on_done = call.on_done](const auto& revision) {
+                on_done(ResolveInvalidWrite(error, revision));
+              });
   return absl::OkStatus();
+}
+
+void WriteService::StartAppend(pb::AppendRequest request, TimePoint deadline,
+                               RevisionCallback on_done) {
+  auto save_head = [this, index = request.index(),
+                    on_done = std::move(on_done)](const absl::StatusOr<uint64_t>& revision) {
+    if (!revision.ok()) return on_done(revision);
+    head_file_.SaveHead(index, *revision, [on_done, revision] { on_done(revision); });
+  };
+  client_.StartAppend(std::move(request), deadline, std::move(save_head));
 }
 
 absl::Status WriteService::StartGetRevision(const Call& call) {

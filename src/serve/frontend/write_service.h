@@ -14,6 +14,7 @@
 #include "rpc/grpc/grpc_session.h"
 #include "serve/state/serving_view.h"
 #include "util/thread_pool.h"
+#include "writelog/head_file.h"
 #include "writelog/log_client.h"
 #include "writelog/polling_follower.h"
 
@@ -26,7 +27,8 @@ class WriteService {
   using ViewSource = std::function<std::shared_ptr<const ServingView>()>;
 
   // The references must outlive the object.
-  WriteService(LogClient& client, PollingFollower& follower, ViewSource get_view);
+  WriteService(LogClient& client, PollingFollower& follower, HeadFile& head_file,
+               ViewSource get_view);
 
   // `contexts` are those of the RpcServer, and must run until Stop has returned.
   void AddMethods(const std::vector<asio::io_context*>& contexts, RpcService& service,
@@ -52,11 +54,14 @@ class WriteService {
                   ServerCall server_call);
   absl::StatusOr<std::shared_ptr<const IndexView>> GetIndexView(std::string_view index) const;
   absl::Status StartWrite(pb::WriteKind kind, const Call& call);
+  // Calls `on_done` once the head file has the resulting revision.
+  void StartAppend(pb::AppendRequest request, TimePoint deadline, RevisionCallback on_done);
   absl::Status StartGetRevision(const Call& call);
   void ReadRevisions(const std::string& index);
 
   LogClient& client_;
   PollingFollower& follower_;
+  HeadFile& head_file_;
   const ViewSource get_view_;
 
   std::mutex mutex_;

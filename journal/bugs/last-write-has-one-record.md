@@ -1,0 +1,18 @@
+# The loss of the last acknowledged write went undetected
+
+**Found by** the design of the head's second record, and shown by a test (a model).
+
+**Symptom.** The leader and all nodes were killed just after a write, or etcd was lost too. With the newest segment deleted, the cluster served without
+that write and assigned its revision again.
+
+**Cause.** Outside its segment, the write was only in RAM until the leader's next copy to etcd, and then only there.
+
+**Fix.** [etcd and the acknowledging node's state directory](../lost-log-objects.md#recording-the-head-before-the-acknowledgement) record the head before the
+acknowledgement. Concurrent calls share each record.
+
+**Cost.** One commit of etcd and one `fdatasync` in each write. In the medians of three noisy runs, one caller's write took 6.7 instead of 3.3 ms, and 32 callers made
+2,516 instead of 2,965 calls a second. A write now waits while etcd elects a leader, and for up to 1 s on a node whose state directory stalls.
+
+**Limits.** [No protocol detects](../lost-log-objects.md#what-no-protocol-detects) the loss once no reachable record is left.
+
+**Tests.** `test_either_record_of_the_last_acknowledged_write_shows_its_loss`, `HeadFileTest`, `HeadRecordTest`.
