@@ -29,15 +29,23 @@ version would need one more upload, and has to expire.
 The leader's own three records may list versions that await the collection, so [the others are tried first](bugs/restore-revives-dropped-successor.md).
 
 Nothing shows a copy in progress. Until its catalog objects arrive, its objects look like the late output of a worker, and a copy can pause for
-longer than any delay of the collection. A leader therefore deletes each thing only once: a build whose version is gone, the segments below one start
+longer than any delay of the collection. The leaders therefore [delete each thing only once](bugs/new-leader-deletes-copied-backup.md): a build whose version is gone, the segments below one start
 marker, and the denylists before one revision. What reappears stays until the next deletion there. The cost is that a worker which outlives its build's version
-leaves its output until the record expires or the leader changes.
-
-No rule protects a copy completely. A new leader, an expiring version or a trimming that overlaps the copy deletes objects that are garbage by every
-record in the store at that moment. The backup itself is intact, and `adopt-store` names what is missing.
+leaves its output until the record expires.
 
 Two suspected gaps did not reproduce, in two runs each: a restore after the leader was killed as soon as `drop` returned, and a backup that five
 copies had accumulated in one directory. A drop that never reached the store still looks like a store that lags.
+
+### What no leader can protect
+
+Let the store and the backup both have the object X, and let the copy skip what exists, as `rsync` and `aws s3 sync` do. It reads X's metadata, moves on, and may pause
+for any time. Then X's version expires, or its log is trimmed. Until then nobody has written to the store, so the leader has the inputs of a run without a copy, in which it must
+delete X eventually. The copy then ends without X. Only a leader that never deletes, or an operator who announces the copy, avoids that, and stopping the
+controllers is that announcement.
+
+A copy that overwrites X changes its modification time. A rule on that was not built: it misses the tools above, and every migration of a store would
+stop the collection. A leader also repeats a deletion if etcd has lost or refused its record, and when a build's record expires. In all of these cases the
+backup itself is intact, `adopt-store` names what is missing, and the copy can be repeated.
 
 ## Resolution
 

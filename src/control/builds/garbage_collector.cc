@@ -5,11 +5,13 @@
 #include <ranges>
 #include <utility>
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
 #include "control/builds/repeated_request.h"
+#include "control/fleet/catalog_leader.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
@@ -271,6 +273,10 @@ absl::Status GarbageCollector::ScanBuild(const std::string& object_prefix, bool 
   if (is_new || scan.manifest_keys != manifest_keys) scan = {manifest_keys, now, now};
   const bool is_last_scan = has_record_expired && manifest_keys.empty();
   if (now < scan.next_time && !is_last_scan) return absl::OkStatus();
+  CompletedDeletions& deletions = fleet_.GetCatalogLeader().editor().deletions();
+  const std::string condition = absl::StrJoin(manifest_keys, " ");
+  ASSIGN_OR_RETURN(const bool is_collected, deletions.ContainsDeletion(object_prefix, condition));
+  if (is_collected && !is_last_scan) return absl::OkStatus();
 
   std::set<std::string> live_keys(manifest_keys.begin(), manifest_keys.end());
   for (const std::string& key : manifest_keys) {
@@ -278,14 +284,16 @@ absl::Status GarbageCollector::ScanBuild(const std::string& object_prefix, bool 
     std::ranges::move(ListVersionKeys(manifest), std::inserter(live_keys, live_keys.end()));
   }
   RETURN_IF_ERROR(DeleteUnusedObjects(store_, fleet_, object_prefix, live_keys, stop_token));
-  const bool is_version_deleted =
-      had_version && std::ranges::count(manifest_keys, object_prefix, GetObjectPrefix) == 0;
-  scan.next_time = is_version_deleted ? TimePoint::max()
-                                      : now + std::min(std::max(now - scan.first_time, interval_),
-                                                       kMaxScanInterval);
-
-  if (!is_last_scan) return absl::OkStatus();
+  if (!is_last_scan) {
+    if (had_version && std::ranges::count(manifest_keys, object_prefix, GetObjectPrefix) == 0) {
+      deletions.AddDeletion(object_prefix, condition);
+    } else {
+      scan.next_time = now + std::min(std::max(now - scan.first_time, interval_), kMaxScanInterval);
+    }
+    return absl::OkStatus();
+  }
   scans_.erase(position);
+  RETURN_IF_ERROR(deletions.EraseScope(object_prefix));
   return catalog_.DeleteBuild(object_prefix);
 }
 

@@ -66,7 +66,7 @@ class GarbageCollector {
   // While the same manifests use a prefix, only an attempt that has lost its lease can add garbage
   // to it, so the prefix is listed again at doubling intervals. Once the build's own version has
   // been deleted, new objects are more likely a backup that is being copied, and stay until the
-  // manifests change or the record expires.
+  // manifests change, the record expires or a backup is adopted; see CompletedDeletions.
   struct Scan {
     std::vector<std::string> manifest_keys;
     TimePoint first_time;

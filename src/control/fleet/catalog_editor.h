@@ -15,6 +15,7 @@
 #include "catalog/catalog.h"
 #include "catalog/etcd_client.h"
 #include "catalog/replication/catalog_sync.h"
+#include "control/fleet/completed_deletions.h"
 #include "control/fleet/evicted_requests.h"
 #include "control/fleet/request_log.h"
 #include "util/clock.h"
@@ -87,6 +88,8 @@ class CatalogEditor {
   absl::StatusOr<IndexEntry> EditIndexOnce(std::string_view name, const RequestKey& request,
                                            IndexEdit edit);
 
+  CompletedDeletions& deletions() { return deletions_; }
+
  private:
   void AcceptWatchedCatalog(const Catalog& catalog);
   NodeIdSet ListSilentNodes(const Catalog& catalog) const;
@@ -102,6 +105,7 @@ class CatalogEditor {
   const LeaderFence fence_;
   CatalogSync& sync_;
   EvictedRequests evicted_requests_;
+  CompletedDeletions deletions_{etcd_, fence_, sync_};
   const TimePoint start_time_ = Clock::now();
   std::stop_source stop_source_;
 

@@ -384,19 +384,18 @@ void DenylistUpdater::DeleteOldRevisions(const pb::IndexRecord& index) {
   const std::string first_used_key =
       HasDenylistObject(index) ? GetDenylistObject(index).key()
                                : GetRevisionKey(index.name(), index.denylist_revision(), 0);
-  {
-    const std::lock_guard lock(mutex_);
-    if (first_used_keys_[index.name()] == first_used_key) return;
-  }
+  const std::string scope = absl::StrCat("denylists/", index.name());
   const absl::Status status = [&] {
+    ASSIGN_OR_RETURN(const bool is_deleted,
+                     editor_.deletions().ContainsDeletion(scope, first_used_key));
+    if (is_deleted) return absl::OkStatus();
     ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store_.List(GetRevisionPrefix(index.name())));
     std::erase_if(objects, [&](const ObjectInfo& object) { return object.key >= first_used_key; });
     // The previous revision stays, for readers that have just obtained its reference.
     if (HasDenylistObject(index) && !objects.empty()) objects.pop_back();
     if (!objects.empty()) RETURN_IF_ERROR(leader_.CheckStoreIsCurrent(index.name()));
     for (const ObjectInfo& object : objects) RETURN_IF_ERROR(store_.Delete(object.key));
-    const std::lock_guard lock(mutex_);
-    if (!objects.empty()) first_used_keys_[index.name()] = first_used_key;
+    if (!objects.empty()) editor_.deletions().AddDeletion(scope, first_used_key);
     return absl::OkStatus();
   }();
   if (!status.ok()) {

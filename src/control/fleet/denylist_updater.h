@@ -86,8 +86,6 @@ class DenylistUpdater {
   // These are by index.
   std::map<std::string, IndexState> index_states_;
   std::map<std::string, DenylistHistory> histories_;
-  // Of the last DeleteOldRevisions that deleted an object.
-  std::map<std::string, std::string> first_used_keys_;
   // When the records written so far would have been written at the sustained rate.
   TimePoint budget_time_;
   // Index names.

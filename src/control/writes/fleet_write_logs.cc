@@ -1,6 +1,7 @@
 #include "control/writes/fleet_write_logs.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -119,7 +120,8 @@ FleetWriteLogs::FleetWriteLogs(EtcdClient& etcd, ObjectStore& store,
                                const std::shared_ptr<FleetManager>& fleet)
     : store_(store),
       catalog_(std::make_shared<FleetLogCatalog>(etcd, fleet)),
-      leader_(std::make_shared<LogLeader>(store, catalog_, fleet->GetCommitMutexes())) {}
+      leader_(std::make_shared<LogLeader>(store, catalog_, fleet->GetCommitMutexes())),
+      deletions_(fleet->GetCatalogLeader().editor().deletions()) {}
 
 absl::StatusOr<std::shared_ptr<const pb::IndexRecord>> FleetWriteLogs::GetIndexRecord(
     std::string_view index) {
@@ -138,22 +140,27 @@ absl::Status FleetWriteLogs::TrimLog(std::string_view index, uint64_t revision) 
   if (!record->has_writes()) return absl::OkStatus();
   RETURN_IF_ERROR(catalog_->CheckStoreIsCurrent(record->name()));
   const StoredLog log(store_, index);
-  std::unique_lock lock(mutex_);
-  const std::optional<Trim> last_trim = last_trims_[record->name()];
-  lock.unlock();
+  const std::string scope = absl::StrCat("segments/", index);
   ASSIGN_OR_RETURN(const uint64_t start_revision, log.FindStartRevision());
-  if (last_trim == Trim{revision, start_revision}) return absl::OkStatus();
+  // If the start moves, the next call repeats the deletion once.
+  const std::string condition = absl::StrCat(revision, " ", start_revision);
+  ASSIGN_OR_RETURN(const bool is_trimmed, deletions_.ContainsDeletion(scope, condition));
+  if (is_trimmed) return absl::OkStatus();
   RETURN_IF_ERROR(flashvec::TrimLog(log, revision));
-  lock.lock();
-  // If the start has moved, the next call repeats the deletion once.
-  last_trims_[record->name()] = Trim{revision, start_revision};
+  deletions_.AddDeletion(scope, condition);
   return absl::OkStatus();
 }
 
 absl::Status FleetWriteLogs::DiscardWritesIfDropped(std::string_view index) {
   ASSIGN_OR_RETURN(const auto record, GetIndexRecord(index));
   if (!record->has_writes() || !IsDropped(*record)) return absl::OkStatus();
-  RETURN_IF_ERROR(leader_->DiscardRecordsIfDropped(record->name()));
+  const std::string scope = absl::StrCat("writes/", index);
+  const uint64_t version = record->last_dropped_version();
+  ASSIGN_OR_RETURN(const bool is_discarded,
+                   deletions_.ContainsDeletion(scope, absl::StrCat(version)));
+  RETURN_IF_ERROR(leader_->DiscardRecordsIfDropped(
+      record->name(), is_discarded ? std::optional(version) : std::nullopt));
+  deletions_.AddDeletion(scope, absl::StrCat(version));
   return TrimLog(index, /*revision=*/0);
 }
 

@@ -1,14 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
-#include <mutex>
-#include <optional>
 #include <string>
 #include <utility>
 
 #include "catalog/catalog.h"
+#include "control/fleet/completed_deletions.h"
 #include "control/fleet/fleet_manager.h"
 #include "control/writes/write_logs.h"
 #include "writelog/log_leader.h"
@@ -34,23 +32,13 @@ class FleetWriteLogs final : public WriteLogs {
   }
 
  private:
-  // A completed call of TrimLog. It is not repeated, since the segments that reappear below the
-  // start may be those of a backup that is being copied.
-  struct Trim {
-    bool operator==(const Trim&) const = default;
-
-    uint64_t requested_revision = 0;
-    uint64_t start_revision = 0;
-  };
-
   absl::StatusOr<std::shared_ptr<const pb::IndexRecord>> GetIndexRecord(std::string_view index);
 
   ObjectStore& store_;
   const std::shared_ptr<LogCatalog> catalog_;
   const std::shared_ptr<LogLeader> leader_;
-  std::mutex mutex_;
-  // By index.
-  std::map<std::string, std::optional<Trim>> last_trims_;
+  // `catalog_` keeps its owner alive.
+  CompletedDeletions& deletions_;
 };
 
 }  // namespace flashvec
