@@ -54,6 +54,12 @@ def start_index(start_cluster, node_count=1):
     return index
 
 
+def delete_with_new_id(index, row_id):
+    """Like `delete_row`, with a generated request id that is later than all lost writes."""
+    index.live_ids.discard(row_id)
+    return retry_call(lambda: index.client.delete(index.name, [row_id], timeout=30))
+
+
 def wait_for_remedy_in_status(cluster):
     wait_until(lambda: "flashvec repair-log items" in cluster.run("status", check=False).stdout)
 
@@ -87,7 +93,8 @@ def test_repair_gives_up_only_the_lost_writes_and_reuses_no_revision(start_clust
 def test_build_of_a_current_export_loses_no_write(start_cluster, kind):
     index = start_index(start_cluster)
     cluster = index.cluster
-    restart_processes(cluster, PROCESS_NAMES, lambda: damage_log(index, kind))
+    lost_ids = set()
+    restart_processes(cluster, PROCESS_NAMES, lambda: lost_ids.update(damage_log(index, kind)))
     wait_for_remedy_in_status(cluster)
     # No process that has seen the writes is left.
     with pytest.raises(flashvec.FlashvecError):
@@ -95,10 +102,15 @@ def test_build_of_a_current_export_loses_no_write(start_cluster, kind):
 
     index.write_export()
     run_runbook_commands(cluster, BUILD_COMMANDS, REVISION=10)
-    revision = index.delete_row(20)
+    revision = delete_with_new_id(index, 20)
     assert revision > 10
     index.check_rows(revision)
     assert index.client.delete("items", [3], request_id="delete-3") == 3
+    row_id = min(lost_ids)
+    with pytest.raises(flashvec.FailedPreconditionError, match="missing or damaged"):
+        index.client.delete("items", [row_id], request_id=f"delete-{row_id}")
+    run_runbook_commands(cluster, REPAIR_COMMANDS)
+    index.check_rows(index.delete_row(21))
 
 
 def test_verify_and_export_ids_report_a_lost_end(start_cluster, tmp_path):
@@ -133,7 +145,7 @@ def test_writes_continue_if_the_served_version_has_the_lost_ones(start_cluster):
     index = start_index(start_cluster)
     index.cluster.run("rebuild", "items")
     restart_processes(index.cluster, PROCESS_NAMES, lambda: damage_log(index, "missing_end"))
-    revision = index.delete_row(20)
+    revision = delete_with_new_id(index, 20)
     assert revision > 10
     index.check_rows(revision)
 
@@ -154,6 +166,26 @@ def test_a_killed_leader_has_recorded_the_head(start_cluster):
     cluster.restart(*PROCESS_NAMES, wait=False)
     wait_for_remedy_in_status(cluster)
     assert retry_call(lambda: cluster.connect().get_revision("items")) == 10
+
+
+@pytest.mark.parametrize("lost_record", ["etcd", "state_directory"])
+def test_either_record_of_the_last_acknowledged_write_shows_its_loss(start_cluster, lost_record):
+    index = start_index(start_cluster)
+    cluster = index.cluster
+    for name in PROCESS_NAMES:
+        cluster.kill(name)
+    index.list_segment_paths()[-1].unlink()
+    if lost_record == "etcd":
+        restart_etcd_empty(cluster)
+    else:
+        (cluster.directory / "node0/state/log-heads").unlink(missing_ok=True)
+    cluster.restart(*PROCESS_NAMES, wait=False)
+    wait_for_remedy_in_status(cluster)
+    with pytest.raises(flashvec.FlashvecError):
+        cluster.connect().delete("items", [20], timeout=2)
+    assert "revisions 10 to 10." in run_runbook_commands(cluster, REPAIR_COMMANDS)
+    index.live_ids.add(10)
+    index.check_rows(index.delete_row(20))
 
 
 def test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once(start_cluster):
@@ -185,19 +217,18 @@ def test_retry_of_a_client_whose_clock_is_ahead_applies_once_beside_damage(start
     assert retry.returncode != 0 or f"revision {revision}." in retry.stdout
 
 
-def test_retry_with_a_generated_id_applies_once_beside_damage_that_a_build_has_replaced(
-    start_cluster,
-):
+@pytest.mark.parametrize("id_pattern", [f"fv-{{}}-{'0' * 32}", "own-{}"], ids=["generated", "own"])
+def test_retry_applies_once_beside_damage_that_a_build_has_replaced(start_cluster, id_pattern):
     index = start_index(start_cluster)
     cluster = index.cluster
-    options = {"request_id": f"fv-{int(time.time())}-{'0' * 32}", "timeout_ms": 60_000}
+    options = {"request_id": id_pattern.format(int(time.time())), "timeout_ms": 60_000}
     cluster.run("delete", "items", 20, **options)
     index.delete_row(21)
     paths = index.list_segment_paths()[-2:]
     index.build_export(as_of_revision=index.upsert_rows([20]))
     restart_processes(cluster, ["controller0"], lambda: list(map(overwrite_file, paths)))
     assert "missing or damaged" in cluster.run_failing("delete", "items", 20, **options)
-    index.check_rows(index.delete_row(22))
+    index.check_rows(delete_with_new_id(index, 22))
 
 
 def test_log_is_not_repaired_beside_a_node_of_an_earlier_release(start_cluster):

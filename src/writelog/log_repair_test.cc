@@ -6,6 +6,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "util/clock.h"
+#include "util/request_id.h"
 #include "util/status_macros.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"
@@ -52,9 +54,12 @@ class DamagedLog {
     return FillGaps(log, evidence.trimmed_revision, kTerm);
   }
 
-  absl::StatusOr<uint64_t> AppendId(uint64_t id) const {
+  absl::StatusOr<uint64_t> AppendId(uint64_t id, Duration delay = {}) const {
     pb::AppendRequest call = CreateDeleteCall(id, id);
-    return LogWriter(log, kTerm).AppendCalls({&call, 1}).front();
+    const auto get_unix_seconds = [&] {
+      return GetUnixSeconds() + static_cast<int64_t>(ToSeconds(delay));
+    };
+    return LogWriter(log, kTerm, get_unix_seconds).AppendCalls({&call, 1}).front();
   }
 
   absl::StatusOr<std::set<uint64_t>> ReadIds(uint64_t after_revision) const {
@@ -119,7 +124,8 @@ TEST(LogRepairTest, AContinuedLogStillFailsTheReadersOfItsLostEnd) {
   ASSERT_OK_AND_ASSIGN(const LogEnd end, FindLogEnd(log.log, {4, true}));
   EXPECT_THAT(end.loss, IsError(StatusCode::kDataLoss, "ends at revision 3"));
   ASSERT_OK(ContinueLog(log.log, end, kTerm));
-  EXPECT_GT(log.AppendId(9).value(), 1'000'000'000);
+  EXPECT_THAT(log.AppendId(4), IsError(StatusCode::kFailedPrecondition, "repair-log"));
+  EXPECT_GT(log.AppendId(9, kRequestIdRetention + std::chrono::seconds(1)).value(), 1'000'000'000);
   EXPECT_THAT(log.ReadIds(4).value(), ElementsAre(9));
   EXPECT_THAT(log.ReadIds(3), IsError(StatusCode::kDataLoss, log.GetKey(3)));
 }

@@ -78,10 +78,10 @@ absl::Status LogWriter::CommitSegment(pb::LogSegment& segment,
 absl::Status LogWriter::CommitCalls(std::span<pb::AppendRequest> calls, const absl::Status& refusal,
                                     std::span<absl::StatusOr<uint64_t>> results) {
   const int64_t unix_seconds = get_unix_seconds_();
-  history_.EraseExpiredEntries(unix_seconds);
+  history_.EraseExpiredEntries(unix_seconds, replaced_revision_);
   const auto admit_call = [&](const pb::AppendRequest& call) -> absl::Status {
     if (history_.FindEntry(call.id_hash()) != nullptr) return absl::OkStatus();
-    RETURN_IF_ERROR(history_.AdmitCall(call, replaced_revision_));
+    RETURN_IF_ERROR(history_.AdmitCall(call));
     return call.is_lookup() ? absl::NotFoundError("no write has this request_id") : refusal;
   };
   // A refusal states that the call has no effect, but an earlier attempt may have committed it.

@@ -40,7 +40,7 @@ class LogWriter {
   std::vector<absl::StatusOr<uint64_t>> AppendCalls(std::span<pb::AppendRequest> calls,
                                                     const absl::Status& refusal = {});
 
-  // An export has replaced the writes up to `revision`, so their lost segments refuse no call.
+  // An export has replaced the writes up to `revision`, so the ids of their lost segments expire.
   void SetReplacedRevision(uint64_t revision) { replaced_revision_ = revision; }
 
   // Commits a record without rows if the head is below `revision`.

@@ -7,6 +7,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/testing/minio_server.h"
+#include "util/request_id.h"
 #include "util/testing/status_assertions.h"
 #include "writelog/log_reader.h"
 #include "writelog/testing/delete_call.h"
@@ -193,6 +194,19 @@ TEST_F(LogWriterTest, RequestOfATemporarilyDamagedSegmentAppliesOnce) {
   EXPECT_EQ(AppendId(damaged_writer, 6).value(), 6);
   LogWriter next_writer(log_, 4);
   EXPECT_EQ(AppendId(next_writer, 6).value(), 6);
+}
+
+TEST_F(LogWriterTest, IdsOfADamagedSegmentExpireOnlyAfterAnExportHasReplacedIt) {
+  FlipBit(6, kSegmentHeaderBytes);
+  int64_t unix_seconds = GetUnixSeconds();
+  LogWriter next_writer(log_, 3, [&] { return unix_seconds; });
+  next_writer.SetReplacedRevision(6);
+  EXPECT_THAT(AppendId(next_writer, 6), IsError(StatusCode::kFailedPrecondition, "repair-log"));
+  unix_seconds += kRequestIdRetention.count() + 1;
+  next_writer.SetReplacedRevision(5);
+  EXPECT_THAT(AppendId(next_writer, 6), IsError(StatusCode::kFailedPrecondition, "repair-log"));
+  next_writer.SetReplacedRevision(6);
+  EXPECT_EQ(AppendId(next_writer, 7).value(), 7);
 }
 
 TEST_F(LogWriterTest, AnIdFromAWrongClockDoesNotExtendTheRefusalsBesideDamage) {

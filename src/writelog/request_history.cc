@@ -65,20 +65,24 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
   max_id_unix_seconds_ = 0;
   skipped_revisions_.clear();
   uint64_t term = 0;
-  bool precedes_gap = false;
-  // Of the segment that was read last.
+  // These two are of the segment that was read last. The first is 0 unless that is a gap.
+  uint64_t gap_revision = 0;
   int64_t later_id_unix_seconds = 0;
   do {
     ASSIGN_OR_RETURN(const Segment segment, ReadCoveringSegment(log, revision));
-    // A log that continues with a gap has given up its lost end.
-    if (PrecedesLostSegment(segment, revision) && !precedes_gap) {
+    if (PrecedesLostSegment(segment, revision)) {
       if (!HasSkippedSegments()) {
-        skipped_unix_seconds_ = std::max(
-            later_id_unix_seconds, entries_.empty() ? unix_seconds : entries_.front().unix_seconds);
+        is_skipped_before_gap_ = gap_revision != 0;
+        // The gap after a lost end ends at its Unix time in microseconds.
+        skipped_unix_seconds_ =
+            is_skipped_before_gap_
+                ? static_cast<int64_t>(gap_revision / 1'000'000)
+                : std::max(later_id_unix_seconds,
+                           entries_.empty() ? unix_seconds : entries_.front().unix_seconds);
       }
       skipped_revisions_.push_back(revision);
     }
-    precedes_gap = segment.message.is_gap();
+    gap_revision = segment.message.is_gap() ? segment.end.revision : 0;
     term = std::max(term, segment.message.term());
     const pb::RequestEntries& requests = segment.message.requests();
     forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, requests.forgotten_unix_seconds());
@@ -112,8 +116,7 @@ const RequestEntry* RequestHistory::FindEntry(uint64_t id_hash) const {
   return entry->second->content_hash == kRetractionHash ? nullptr : entry->second;
 }
 
-absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call,
-                                       uint64_t replaced_revision) const {
+absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call) const {
   RETURN_IF_ERROR(CheckRequestIdAge(call.id_unix_seconds(), forgotten_unix_seconds_));
   if (const auto entry = entries_by_id_.find(call.id_hash());
       entry != entries_by_id_.end() && entry->second->HasContentsOf(call)) {
@@ -122,9 +125,8 @@ absl::Status RequestHistory::AdmitCall(const pb::AppendRequest& call,
         "a new request_id to write to the new index",
         entry->second->revision, call.index()));
   }
-  if (HasSkippedSegments() &&
-      (call.id_unix_seconds() != 0 ? call.id_unix_seconds() <= skipped_unix_seconds_
-                                   : skipped_revisions_.front() > replaced_revision)) {
+  // An id that states no time has the value 0.
+  if (HasSkippedSegments() && call.id_unix_seconds() <= skipped_unix_seconds_) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "this request_id may be that of a write up to revision %d, whose object in the write log "
         "is missing or damaged; restore the object, give up its writes with `flashvec repair-log "
@@ -141,7 +143,12 @@ void RequestHistory::AddEntry(const RequestEntry& entry) {
   entries_by_id_[entry.id_hash] = &entries_.emplace_back(entry);
 }
 
-void RequestHistory::EraseExpiredEntries(int64_t unix_seconds) {
+void RequestHistory::EraseExpiredEntries(int64_t unix_seconds, uint64_t replaced_revision) {
+  if (HasSkippedSegments() && skipped_unix_seconds_ < unix_seconds - kRequestIdRetention.count() &&
+      (is_skipped_before_gap_ || skipped_revisions_.front() <= replaced_revision)) {
+    forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, skipped_unix_seconds_);
+    skipped_revisions_.clear();
+  }
   while (!entries_.empty() && IsExpired(entries_.front(), entries_.size() - 1, unix_seconds)) {
     const RequestEntry& oldest = entries_.front();
     forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, oldest.unix_seconds);

@@ -59,14 +59,15 @@ class RequestHistory {
   const RequestEntry* FindEntry(uint64_t id_hash) const;
   // For such an id. Returns FAILED_PRECONDITION if `call` may repeat one that is forgotten or
   // skipped, or repeats one from before a drop, and RESOURCE_EXHAUSTED if it cannot be remembered.
-  // An id that states no time passes if the skipped calls end at or below `replaced_revision`.
-  absl::Status AdmitCall(const pb::AppendRequest& call, uint64_t replaced_revision = 0) const;
+  absl::Status AdmitCall(const pb::AppendRequest& call) const;
   void AddEntry(const RequestEntry& entry);
   // Precedes StoreEntries for each call. `id_unix_seconds` is that of its pb::AppendRequest.
   void AddIdTime(int64_t id_unix_seconds) {
     max_id_unix_seconds_ = std::max(max_id_unix_seconds_, id_unix_seconds);
   }
-  void EraseExpiredEntries(int64_t unix_seconds);
+  // Skipped calls expire after kRequestIdRetention if they end at or below `replaced_revision`, or
+  // below a gap.
+  void EraseExpiredEntries(int64_t unix_seconds, uint64_t replaced_revision = 0);
   // Records that a drop of the index has undone all calls.
   void MarkEntriesAsDropped();
 
@@ -90,6 +91,8 @@ class RequestHistory {
   std::vector<uint64_t> skipped_revisions_;
   // No skipped call was committed later, or has an id that states a later time.
   int64_t skipped_unix_seconds_ = 0;
+  // Whether the log has continued after the last skipped call with a gap.
+  bool is_skipped_before_gap_ = false;
 };
 
 }  // namespace flashvec
