@@ -163,6 +163,30 @@ def test_intact_node_does_not_overwrite_hosts_that_were_restored(start_cluster, 
     assert index.admin.get_index(index.name).denied_id_count == 2
 
 
+def leave_denial_only_on_node1(start_cluster, tmp_path):
+    """Stops all processes. node2 has missed the denial, and the other copies are restored."""
+    index = start_index(start_cluster, tmp_path, node_count=3)
+    cluster = index.cluster
+    cluster.stop()
+    directories = ("etcd0/data", "store", "node0/state")
+    for directory in directories:
+        shutil.copytree(cluster.directory / directory, tmp_path / "hosts" / directory)
+    cluster.restart("etcd0", "controller0", "node0", "node1")
+    cluster.run("deny", index.name, 0)
+    cluster.stop()
+    for directory in directories:
+        shutil.rmtree(cluster.directory / directory)
+        shutil.copytree(tmp_path / "hosts" / directory, cluster.directory / directory)
+    return index
+
+
+def test_last_copy_of_a_change_restores_it_when_its_node_returns(start_cluster, tmp_path):
+    index = leave_denial_only_on_node1(start_cluster, tmp_path)
+    index.cluster.restart("etcd0", "controller0", "node0", "node2")
+    index.cluster.restart("node1")
+    wait_until(lambda: index.admin.get_index(index.name).denied_id_count == 1)
+
+
 def restore_without_node1(index):
     cluster = index.cluster
     restore_store(cluster)

@@ -12,6 +12,7 @@ from harness.etcd_data import restart_etcd_empty
 from harness.node_copies import start_as_node1
 from harness.runbook import SmallIndex, restart_processes
 from harness.served_index import ServedIndex
+from test_backup_restore import leave_denial_only_on_node1
 
 
 @pytest.mark.xfail(
@@ -40,6 +41,17 @@ def test_copy_from_before_a_restart_without_a_leader_acknowledges_no_denial(
         index.admin.deny_ids(index.name, [0])
 
 
+@pytest.mark.xfail(
+    reason="the processes that run are those of a cluster without the change",
+    raises=AssertionError,
+    strict=True,
+)
+def test_change_is_in_effect_while_the_node_with_its_last_copy_is_down(start_cluster, tmp_path):
+    index = leave_denial_only_on_node1(start_cluster, tmp_path)
+    index.cluster.restart("etcd0", "controller0", "node0", "node2")
+    assert index.admin.get_index(index.name).denied_id_count == 1
+
+
 @pytest.mark.xfail(reason="such a restore looks like a restart", raises=AssertionError, strict=True)
 def test_backup_that_is_restored_into_the_same_state_directory_reuses_no_epoch(
     start_cluster, tmp_path
@@ -63,7 +75,7 @@ def test_backup_that_is_restored_into_the_same_state_directory_reuses_no_epoch(
 @pytest.mark.xfail(
     reason="no record of the write is left", raises=pytest.fail.Exception, strict=True
 )
-def test_loss_of_the_log_end_is_detected_without_etcd_and_the_nodes_memory(start_cluster):
+def test_loss_of_the_log_end_is_detected_without_any_record_of_it(start_cluster):
     cluster = start_cluster(nodes=1, workers=1, drives_per_node=1)
     index = SmallIndex(cluster)
     index.delete_row(1)
@@ -71,7 +83,7 @@ def test_loss_of_the_log_end_is_detected_without_etcd_and_the_nodes_memory(start
 
     def lose_records():
         index.list_segment_paths()[-1].unlink()
-        # As if the leader had been killed before it recorded the head.
+        (cluster.directory / "node0/state/log-heads").unlink()
         cluster.run_etcdctl("del", "/flashvec/log-heads")
 
     restart_processes(cluster, ["node0", "controller0"], lose_records)

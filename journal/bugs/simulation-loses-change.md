@@ -27,4 +27,33 @@ counts the voter's disk, and that bug must be found in both fault mixes. Each pl
 faults, and the limit of excluded changes is 0.01% instead of 1%. The default 600 seeds exclude none of 78,154. The exclusion still
 ignores the other members' disks, so it can remove a change that no process lacks, as in seed 1,658.
 
-**Test.** `NoDuplicateOrEvictedProcessServesWithoutAnAcknowledgedChange`.
+## Which cases can be fixed
+
+Let etcd, the store and the state directory of member `a` lack an acknowledged change.
+
+| The other copies | Result |
+| --- | --- |
+| A member that has it answers within 3 s of a leader's start | The leader merges it before any change. Nothing is lost |
+| Such a member returns before the record changes again | Its record is the newest, and the leader restores it |
+| Such a member is down or cut off | The cluster serves without the change meanwhile. No protocol avoids that |
+| Such a member returns after the record has changed | The later term wins, and the change is lost |
+| No member has it | Nothing is left to recover |
+
+**Third row.** Of three members, `a` and `b` acknowledge a change while `c` is down. Everything stops, the three copies are restored, and all but `b` start. Compare a run in which everything
+stopped at the time of those copies, and `b` then failed. etcd, the store, `a` and `c` have the same state in both. The second run must serve and accept changes, because one dead
+node stops neither, and so the first does. Only an acknowledgement by `c` too would separate them, which a dead `c` would block. With n members, take a write quorum for `a` and `b`,
+and let all of it but `a` be down, which is at most half.
+
+**Fourth row.** By then queries have been answered without the change, and later changes were acknowledged on top of its absence. Two such histories have no correct
+merge: a late denial would undo an acknowledged `allow`, and a late publication a rollback. The same inputs also arise when an operator restores a backup on purpose, after which a returning node
+must not change the catalog; `test_intact_node_does_not_overwrite_hosts_that_were_restored` requires that.
+
+**A copy from before a restart.** This loses no change, but a paused process can serve without it. Of two members, `a` shuts down, its state directory is copied, and it restarts while
+no leader runs and `b` is down. Only etcd and its own directory record that. It is cut off, etcd is emptied, and the copy and `b` start. In a second run, `a` never restarted, and has just moved.
+The copy, `b`, etcd and the store have the same state in both. The second run must accept changes. In the first, `a` must serve alone, as one of two nodes does without a leader.
+
+That argument needs `b` to have missed the restart. A `b` that saw it could object, and a starting node could also record its claim in the store. Neither was built, because
+[a clone of one of two members](../cloned-nodes.md#what-is-impossible) has the same effect without any loss.
+
+**Tests.** `NoDuplicateOrEvictedProcessServesWithoutAnAcknowledgedChange`, `test_last_copy_of_a_change_restores_it_when_its_node_returns`, and for the open cases
+`tests/test_known_issues_restore.py`.
