@@ -54,12 +54,6 @@ def start_index(start_cluster, node_count=1):
     return index
 
 
-def delete_with_new_id(index, row_id):
-    """Like `delete_row`, with a generated request id that is later than all lost writes."""
-    index.live_ids.discard(row_id)
-    return retry_call(lambda: index.client.delete(index.name, [row_id], timeout=30))
-
-
 def wait_for_remedy_in_status(cluster):
     wait_until(lambda: "flashvec repair-log items" in cluster.run("status", check=False).stdout)
 
@@ -102,7 +96,7 @@ def test_build_of_a_current_export_loses_no_write(start_cluster, kind):
 
     index.write_export()
     run_runbook_commands(cluster, BUILD_COMMANDS, REVISION=10)
-    revision = delete_with_new_id(index, 20)
+    revision = index.delete_with_new_id(20)
     assert revision > 10
     index.check_rows(revision)
     assert index.client.delete("items", [3], request_id="delete-3") == 3
@@ -145,7 +139,7 @@ def test_writes_continue_if_the_served_version_has_the_lost_ones(start_cluster):
     index = start_index(start_cluster)
     index.cluster.run("rebuild", "items")
     restart_processes(index.cluster, PROCESS_NAMES, lambda: damage_log(index, "missing_end"))
-    revision = delete_with_new_id(index, 20)
+    revision = index.delete_with_new_id(20)
     assert revision > 10
     index.check_rows(revision)
 
@@ -228,7 +222,7 @@ def test_retry_applies_once_beside_damage_that_a_build_has_replaced(start_cluste
     index.build_export(as_of_revision=index.upsert_rows([20]))
     restart_processes(cluster, ["controller0"], lambda: list(map(overwrite_file, paths)))
     assert "missing or damaged" in cluster.run_failing("delete", "items", 20, **options)
-    index.check_rows(delete_with_new_id(index, 22))
+    index.check_rows(index.delete_with_new_id(22))
 
 
 def test_log_is_not_repaired_beside_a_node_of_an_earlier_release(start_cluster):

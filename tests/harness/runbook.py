@@ -91,6 +91,11 @@ class SmallIndex:
         self.live_ids.discard(row_id)
         return retry_call(lambda: self.client.delete(self.name, [row_id], **options))
 
+    def delete_with_new_id(self, row_id):
+        """Uses a generated request id, which cannot be that of a lost write."""
+        self.live_ids.discard(row_id)
+        return retry_call(lambda: self.client.delete(self.name, [row_id], timeout=30))
+
     def deny_ids(self, ids):
         self.cluster.run("deny", self.name, *ids)
         self.denied_ids |= set(ids)
