@@ -498,7 +498,7 @@ def test_replacing_the_store_keeps_writes_and_denials(start_cluster):
         run_runbook_commands(cluster, CLAIM_COMMANDS, CLUSTER_ID=cluster_id)
         index.write_export()
         run_runbook_commands(cluster, BUILD_COMMANDS, REVISION=lost_revision)
-        revision = index.delete_row(3)
+        revision = index.delete_with_new_id(3)
         assert revision > lost_revision
         cluster.kill("node0", signal.SIGTERM)
         cluster.restart("node0")
