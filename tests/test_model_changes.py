@@ -619,9 +619,10 @@ def test_older_version_is_refused_if_the_upserts_of_another_tag_are_trimmed(star
     build_export(cluster, "items", IDS, embed(1, IDS), model_tag="v1")
     ids = np.arange(ROW_COUNT + 20)
     revision = cluster.connect().upsert("items", ids[-20:], embed(1, ids[-20:]), model_tag="v1")
-    options = {"model_tag": "v2", "as_of_revision": 0, "no_publish": True}
+    options = {"model_tag": "v2", "as_of_revision": 0, "allow_missing_upserts": True}
     build_export(cluster, "items", IDS, embed(2, IDS), **options)
-    build_export(cluster, "items", ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
+    for _ in range(2):
+        build_export(cluster, "items", ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
     cluster.run("unpublish", "items", model_tag="v1", delete_versions=True)
     admin = cluster.connect_admin()
     wait_until(lambda: admin.get_index("items").trimmed_revision == revision)
