@@ -19,6 +19,7 @@
 #include "control/fleet/build_log.h"
 #include "control/fleet/missing_upserts.h"
 #include "control/fleet/publication.h"
+#include "control/fleet/request_log.h"
 #include "storage/objects/version_files.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -116,9 +117,11 @@ void UnloadLostVersions(const std::string& model_tag, const std::set<uint64_t>& 
   }
 }
 
-// Whether `index` lists an export of `model_tag` that release 0.5.0 or an earlier one has read.
-bool HasExportWithoutSpaceId(const pb::IndexRecord& index, const std::string& model_tag) {
-  return std::any_of(index.versions().begin(), index.versions().end(), [&](const auto& entry) {
+// Whether `stored` lists an export of `model_tag` whose space id `index` may have given to another
+// space. The build log has no model tag for a build of release 0.5.0, or of a tag that was deleted.
+bool HasReusableSpaceId(const pb::IndexRecord& stored, const pb::IndexRecord& index,
+                        const std::string& model_tag) {
+  return std::any_of(stored.versions().begin(), stored.versions().end(), [&](const auto& entry) {
     const pb::BuildLogEntry* build = FindBuildLogEntry(index, GetInputVersion(entry.second));
     return entry.second.summary().model_tag() == model_tag &&
            (build == nullptr || !build->has_model_tag());
@@ -151,11 +154,11 @@ std::set<uint64_t> ListComparedInputs(const pb::IndexRecord& stored, const pb::I
 }
 
 // Whether `earlier` and `later` may be in different spaces although they have the same space id.
-// Release 0.5.0 gives every space the id 0, and so do concurrent first builds.
+// Release 0.5.0 gives every space the id 0, and so do the first builds of a tag.
 bool MayHaveChangedSpace(const pb::IndexRecord& stored, const pb::IndexRecord& index,
                          const pb::VersionRecord& earlier, const pb::VersionRecord& later) {
   if (later.space_id() != 0) return false;
-  if (HasExportWithoutSpaceId(stored, later.summary().model_tag())) {
+  if (HasReusableSpaceId(stored, index, later.summary().model_tag())) {
     return !ListComparedInputs(stored, index, later).contains(GetInputVersion(earlier));
   }
   return std::any_of(index.versions().begin(), index.versions().end(), [&](const auto& entry) {
@@ -175,6 +178,15 @@ bool IsRolledBack(const pb::IndexRecord& index, const pb::TagRecord& tag, uint64
     return GetInputVersion(index.versions().at(version)) == input;
   }
   return GetOriginalVersion(index, version) == GetOriginalVersion(index, tag.previous_version());
+}
+
+// Returns the id hash of the last rollback of any tag, or 0.
+uint64_t FindLastRollback(const pb::IndexRecord& index) {
+  const auto& entries = index.request_log().entries();
+  const auto entry = entries.find(RequestKey(v1::RollbackRequest()).GetCommandName());
+  return entry == entries.end() || entry->second.id_hashes().empty()
+             ? 0
+             : *entry->second.id_hashes().rbegin();
 }
 
 // Returns the newest of `candidates` that is, apart from compactions, the nearest ancestor of
@@ -243,11 +255,20 @@ absl::StatusOr<std::string> ReplaceLostVersion(const pb::IndexRecord& stored,
     return index.versions().contains(candidate) &&
            MayHaveChangedSpace(stored, index, index.versions().at(candidate), lost);
   });
-  const uint64_t version = FindReplacement(stored, tag, candidates, index);
+  uint64_t version = FindReplacement(stored, tag, candidates, index);
   std::string reason;
   if (const uint64_t skipped_version = FindReplacement(stored, tag, intact_versions, index)) {
     reason = absl::StrFormat(" No record shows that version %d is in its embedding space.",
                              skipped_version);
+  }
+  const auto is_export_loaded = [&](uint64_t loaded_version) {
+    return loaded_version != 0 && GetInputVersion(index.versions().at(loaded_version)) ==
+                                      GetInputVersion(index.versions().at(version));
+  };
+  if (version != 0 && FindLastRollback(stored) != FindLastRollback(index) &&
+      !is_export_loaded(lost_version) && !is_export_loaded(tag.previous_version())) {
+    reason = absl::StrFormat(" A rollback since the backup may have withdrawn version %d.",
+                             std::exchange(version, 0));
   }
   MarkVersionAsDamaged(index, lost_version, version);
   if (version != 0) {

@@ -5,6 +5,7 @@
 
 #include "catalog/records.h"
 #include "control/fleet/publication.h"
+#include "control/fleet/request_log.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -63,6 +64,24 @@ TEST_F(StoreAdoptionTest, PublishesAVersionWithTheSameSpaceIdAlthoughARecordHasE
   PublishFourExports(/*is_second_compared=*/true, /*is_earlier_release=*/false);
   index_.mutable_versions()->erase(2);
   EXPECT_THAT(AdoptBackup(), ElementsAre(HasSubstr("which version 1 replaces")));
+}
+
+TEST_F(StoreAdoptionTest, SkipsAVersionFromBeforeTheDeletionOfItsTag) {
+  PublishExport(/*was_compared=*/false, /*is_earlier_release=*/false);
+  backup_ = index_;
+  ASSERT_OK(DeleteTag(index_, ""));
+  for (int i = 0; i < 3; ++i) PublishExport(/*was_compared=*/i > 0, /*is_earlier_release=*/false);
+  index_.mutable_versions()->erase(2);
+  EXPECT_THAT(AdoptBackup(), ElementsAre(HasSubstr("No record shows that version 1 is in its")));
+}
+
+TEST_F(StoreAdoptionTest, SkipsTheServedVersionOfTheBackupAfterALaterRollback) {
+  PublishFourExports(/*is_second_compared=*/true, /*is_earlier_release=*/false);
+  v1::RollbackRequest request;
+  request.set_request_id("rollback");
+  ASSERT_OK(RequestKey(request).ExecuteOnce(index_, [] { return absl::OkStatus(); }));
+  EXPECT_THAT(AdoptBackup(), ElementsAre(HasSubstr("may have withdrawn version 1")));
+  EXPECT_FALSE(IsPending(index_, 1));
 }
 
 }  // namespace
