@@ -122,6 +122,24 @@ def test_upsert_takes_no_other_column_once_the_index_has_another_model(cluster, 
     assert "the column 'v2', which the file lacks" in error
 
 
+def test_upsert_refuses_files_of_another_kind_or_model_or_with_other_attributes(cluster, tmp_path):
+    columns = {"id": IDS, "embedding": list(VECTORS), "price": IDS}
+    path = write_table(tmp_path / "items.parquet", **columns)
+    cluster.build("parts", path, model_tag="v1", attribute_columns="price", **OPTIONS)
+    (tmp_path / "input").mkdir()
+    write_table(tmp_path / "input/a.parquet", **columns)
+
+    def upsert_with_second_file(**other_columns):
+        write_table(tmp_path / "input/b.parquet", id=IDS + len(IDS), **other_columns)
+        return cluster.run_failing("upsert", "parts", input=tmp_path / "input")
+
+    assert "'user_embedding'" in upsert_with_second_file(user_embedding=list(VECTORS), price=IDS)
+    cluster.build("parts", path, model_tag="v2", attribute_columns="price", **OPTIONS)
+    assert "two models" in upsert_with_second_file(embedding_v2=list(VECTORS), price=IDS)
+    assert "different attributes" in upsert_with_second_file(embedding=list(VECTORS))
+    assert "--input is empty" in cluster.run_failing("upsert", "parts", "--input", "")
+
+
 def test_upsert_is_not_continued_for_another_model(cluster, tmp_path):
     for tag, vectors in [("v1", VECTORS), ("v2", -VECTORS)]:
         path = write_table(tmp_path / "items.parquet", id=IDS, embedding=list(vectors))

@@ -8,7 +8,10 @@
 | `upsert --model-tag v2` wrote `embedding_v1` if no row had `embedding_v2` | The fallback to the only list | It is refused in an index that has or had another model. Always refusing would break jobs of one model that build and write from different names |
 | After a build from other columns, writes used those of the version before | The manifest recorded the inherited names although the input lacked them | It records the names that the build used |
 | A file with `ID` and `ITEM_ID` changed the rows of `ID` in an index of `item_id` | Only the default was matched in any letter case | `id` beside another spelling of the index's column is refused, also in a build |
+| A file of user embeddings beside one of items overwrote 50 of 50 items | Only builds compared the selected columns of their files | Writes share that check, and need one name in an index with several models |
+| An attribute that one file of an `upsert` lacked was erased in every tag | The calls named the attributes of all files | Such files are refused in an index with several models |
+| `--input ""` wrote the files of the working directory | An empty path was normalized | It is refused |
 
 **Limits.** The name of an inferred embedding column is not recorded, so an upsert for such a version infers its column too.
 
-**Tests.** `test_build_records_no_inherited_column_that_its_input_lacks` and the three tests after it.
+**Tests.** `test_build_records_no_inherited_column_that_its_input_lacks` and the four tests after it.

@@ -1,6 +1,7 @@
 #include "dataset/index_columns.h"
 
 #include <algorithm>
+#include <regex>
 
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
@@ -97,6 +98,18 @@ absl::StatusOr<std::string> InheritEmbeddingColumn(const IndexColumns& index,
       "the model has the vectors of the column '%s', which the file lacks, and another column may "
       "hold those of another model of the index; pass --embedding-column",
       index.embedding_column));
+}
+
+absl::Status CheckSameKindOfEmbedding(std::string_view path, const std::string& name,
+                                      const std::string& first_name) {
+  static const std::regex kQueryName("user|quer(y|ies)", std::regex::icase);
+  if (name.empty() ||
+      std::regex_search(name, kQueryName) == std::regex_search(first_name, kQueryName)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat(path, " has its vectors in '", name, "', but an earlier file in '", first_name,
+                   "'; omit the files of one kind with --exclude, or give the columns one name"));
 }
 
 absl::Status CheckPartitionIsBelowInput(std::string_view path, std::string_view attribute,

@@ -50,6 +50,11 @@ absl::StatusOr<std::string> InheritIdColumn(const IndexColumns& index,
 absl::StatusOr<std::string> InheritEmbeddingColumn(const IndexColumns& index,
                                                    std::span<const std::string> column_names);
 
+// Parts may name their embedding column differently, but users or queries are not items. `name` is
+// that of the file at `path`, and `first_name` that of the first file.
+absl::Status CheckSameKindOfEmbedding(std::string_view path, const std::string& name,
+                                      const std::string& first_name);
+
 // For an `attribute` that the command does not name, and that the file at `path` lacks. Returns
 // INVALID_ARGUMENT if its partition directory is one of `input_paths` or above one, since that name
 // may describe the job instead of the rows.

@@ -218,11 +218,21 @@ absl::StatusOr<WriteInput> WriteInput::Open(WriteInputOptions options) {
     const File& first_file = input.files_[0];
     RETURN_IF_ERROR(CheckSameColumns(first_file.input, first_file.reader_options, file.input,
                                      file.reader_options));
-    // An update would set the attribute to null in the rows of the file that lacks it.
-    if (input.options_.dimension == 0 && names != first_file.reader_options.attribute_columns) {
+    RETURN_IF_ERROR(CheckSameKindOfEmbedding(file.input.path, file.embedding_column,
+                                             first_file.embedding_column));
+    const bool has_other_models = input.options_.index_columns.has_other_models;
+    if (has_other_models && file.embedding_column != first_file.embedding_column) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "%s and %s have their vectors in different columns, which may be those of two models; "
+          "upsert them separately",
+          first_file.input.path, file.input.path));
+    }
+    // The rows of the file that lacks an attribute would set it to null, in every model tag.
+    const bool is_update = input.options_.dimension == 0;
+    if ((is_update || has_other_models) && names != first_file.reader_options.attribute_columns) {
       return absl::InvalidArgumentError(
-          absl::StrFormat("%s and %s have different attributes; update them separately",
-                          first_file.input.path, file.input.path));
+          absl::StrFormat("%s and %s have different attributes; %s them separately",
+                          first_file.input.path, file.input.path, is_update ? "update" : "upsert"));
     }
     used_names.insert(used_names.end(), names.begin(), names.end());
   }
@@ -250,6 +260,7 @@ absl::Status WriteInput::AddFile(const InputFile& input) {
   file.reader_options.expected_file_bytes = source.size();
   ASSIGN_OR_RETURN(auto reader, VectorReader::Open(input, file.reader_options));
   const VectorSchema schema = reader->schema();
+  file.embedding_column = schema.embedding_column;
   for (const std::string& name : ListInheritedColumns(options_)) {
     if (absl::c_contains(schema.other_columns, name) && !absl::c_contains(column_names, name)) {
       return absl::UnavailableError(input.path + " has changed");

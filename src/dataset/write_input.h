@@ -71,6 +71,8 @@ class WriteInput {
     InputFile input;
     VectorReaderOptions reader_options;
     uint64_t first_row = 0;
+    // The column that the reader has selected.
+    std::string embedding_column;
     std::vector<RowRange> ranges;
     // Of the rows of each range that has been read.
     std::vector<uint64_t> range_hashes;

@@ -4,7 +4,6 @@
 #include <array>
 #include <map>
 #include <numeric>
-#include <regex>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -231,20 +230,6 @@ absl::Status CheckNoOtherColumns(const std::string& uri, const VectorSchema& sch
       absl::StrCat(uri, " has no column 'id', but ", DescribeIdCandidates(names)));
 }
 
-// Parts may name their embedding column differently, but users or queries are not items.
-absl::Status CheckSameKindOfEmbedding(const InspectedFile& file, const VectorSchema& first_schema) {
-  static const std::regex kQueryName("user|quer(y|ies)", std::regex::icase);
-  const std::string& name = file.schema.embedding_column;
-  const std::string& first_name = first_schema.embedding_column;
-  if (name.empty() ||
-      std::regex_search(name, kQueryName) == std::regex_search(first_name, kQueryName)) {
-    return absl::OkStatus();
-  }
-  return absl::InvalidArgumentError(absl::StrCat(
-      file.file.file().uri(), " has its vectors in '", name, "', but an earlier file in '",
-      first_name, "'; omit the files of one kind with --exclude, or give the columns one name"));
-}
-
 absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
   const VectorSchema& schema = inspected.schema;
   const std::string& uri = inspected.file.file().uri();
@@ -427,7 +412,9 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
       *snapshot.add_empty_files() = file.file.file();
     } else {
       if (schema.embedding_column.empty()) schema = file.schema;
-      if (!preferred_embedding_column) RETURN_IF_ERROR(CheckSameKindOfEmbedding(file, schema));
+      if (!preferred_embedding_column)
+        RETURN_IF_ERROR(CheckSameKindOfEmbedding(
+            file.file.file().uri(), file.schema.embedding_column, schema.embedding_column));
       RETURN_IF_ERROR(CheckInheritedAttributes(spec, file));
       RETURN_IF_ERROR(add_advice(AppendFile(std::move(file), snapshot)));
     }

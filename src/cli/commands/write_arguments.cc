@@ -86,6 +86,8 @@ absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
   }
   std::vector<InputFile> patterns;
   for (const std::string& input : arguments.inputs) {
+    // It would select the working directory.
+    if (input.empty()) return absl::InvalidArgumentError("--input is empty");
     ASSIGN_OR_RETURN(patterns.emplace_back(), ResolveLocation(config, input));
     options.input_paths.push_back(patterns.back().path);
   }
