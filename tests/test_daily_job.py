@@ -165,6 +165,19 @@ def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, data
     assert (exit_code, states[-2:]) == (0, ["serving", "standby"])
 
 
+def test_repeated_canary_job_does_not_publish_its_withdrawn_and_unloaded_version(cluster, dataset):
+    options = OPTIONS | {"input": dataset.base_path, "metric": "cosine"}
+    cluster.run("build", "withdrawn", **options)
+    options |= {"canary_queries": dataset.query_path, "request_id": "withdrawn-2"}
+    cluster.run("build", "withdrawn", **options)
+    cluster.run("rollback", "withdrawn")
+    cluster.run("unload", "withdrawn", 2)
+    cluster.run("release", "withdrawn")
+    assert "has withdrawn it" in cluster.run_failing("build", "withdrawn", **options)
+    versions = cluster.run_json("versions", "withdrawn")["versions"]
+    assert [version["state"] for version in versions] == ["serving", "stored"]
+
+
 def test_version_that_fails_its_canary_queries_is_not_published(cluster, dataset, tmp_path):
     options = OPTIONS | {"input": dataset.base_path, "metric": "cosine"}
     error = cluster.run_failing("build", "checked", canary_queries=tmp_path / "a.npy", **options)

@@ -36,29 +36,13 @@ absl::StatusOr<v1::VersionInfo> FindBuiltVersion(const ClusterConnection& cluste
   return absl::NotFoundError(absl::StrFormat("index %s has no version %d", index, version));
 }
 
-// Returns whether the input of `version` is served. `Publish` overrides a rollback and the order of
-// builds, so this refuses both. Recalibrations and rebuilds keep the `input_version`.
-absl::StatusOr<bool> CheckPublicationOrder(const ClusterConnection& cluster,
-                                           const std::string& index, uint64_t version,
-                                           const std::string& model_tag) {
+// Recalibrations and rebuilds keep the `input_version`.
+absl::StatusOr<bool> IsBuildServed(const ClusterConnection& cluster, const std::string& index,
+                                   uint64_t version) {
   ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster.GetIndex(index));
-  std::string_view obstacle;
-  for (const v1::VersionInfo& other : info.versions()) {
-    if (other.summary().model_tag() != model_tag) continue;
-    const uint64_t input_version = other.summary().input_version();
-    const v1::VersionState state = other.state();
-    if (state == v1::VERSION_STATE_SERVING && input_version == version) return true;
-    if (other.is_publication_held() ||
-        (state == v1::VERSION_STATE_ROLLED_BACK && input_version >= version)) {
-      obstacle = "of a rollback";
-    } else if (input_version > version && state != v1::VERSION_STATE_STORED &&
-               state != v1::VERSION_STATE_STANDBY) {
-      obstacle = "a later build is loaded";
-    }
-  }
-  if (obstacle.empty()) return false;
-  return absl::FailedPreconditionError(
-      absl::StrFormat("version %d is not published because %s", version, obstacle));
+  return std::ranges::any_of(info.versions(), [&](const v1::VersionInfo& other) {
+    return other.state() == v1::VERSION_STATE_SERVING && other.summary().input_version() == version;
+  });
 }
 
 absl::Status SendPublish(const ClusterConnection& cluster, const v1::StartBuildRequest& build,
@@ -67,6 +51,7 @@ absl::Status SendPublish(const ClusterConnection& cluster, const v1::StartBuildR
   request.set_index(build.index());
   request.set_version(version);
   request.set_mode(mode);
+  request.set_is_automatic(true);
   request.set_allow_shrink(build.allow_shrink());
   request.set_allow_space_change(build.allow_space_change());
   request.set_allow_schema_change(build.allow_schema_change());
@@ -135,9 +120,7 @@ absl::Status CheckAndPublishCanary(const ClusterConnection& cluster,
                                    const v1::StartBuildRequest& request, uint64_t version,
                                    MatrixView queries, CommandResult& result) {
   const std::string& index = request.index();
-  ASSIGN_OR_RETURN(const v1::VersionInfo info, FindBuiltVersion(cluster, index, version));
-  const std::string& model_tag = info.summary().model_tag();
-  ASSIGN_OR_RETURN(bool is_served, CheckPublicationOrder(cluster, index, version, model_tag));
+  ASSIGN_OR_RETURN(const bool is_served, IsBuildServed(cluster, index, version));
   if (!is_served) {
     RETURN_IF_ERROR(SendPublish(cluster, request, version, v1::PUBLISH_MODE_LOAD));
     ASSIGN_OR_RETURN(const BenchReport report,
@@ -147,9 +130,8 @@ absl::Status CheckAndPublishCanary(const ClusterConnection& cluster,
     absl::StrAppendFormat(&result.text, "The canary answered %d queries, with a recall of %.3f.\n",
                           report.latency.answered_count, report.recall->mean);
     if (request.no_publish()) return absl::OkStatus();
-    ASSIGN_OR_RETURN(is_served, CheckPublicationOrder(cluster, index, version, model_tag));
+    RETURN_IF_ERROR(SendPublish(cluster, request, version, v1::PUBLISH_MODE_SERVE));
   }
-  if (!is_served) RETURN_IF_ERROR(SendPublish(cluster, request, version, v1::PUBLISH_MODE_SERVE));
   result.json["state"] = "published";
   absl::StrAppendFormat(&result.text, "Version %d is published.\n", version);
   return absl::OkStatus();

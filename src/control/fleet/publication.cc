@@ -392,17 +392,24 @@ bool IsRepeatedCompaction(const pb::IndexRecord& index, uint64_t version) {
   return base != index.versions().end() && !base->second.is_damaged();
 }
 
-absl::Status RepeatCompaction(pb::IndexRecord& index, uint64_t version) {
-  absl::Status status =
-      IsPending(index, version) ? absl::OkStatus() : CheckCompaction(index, version);
-  if (status.ok()) StartPublication(index, version, /*is_compaction=*/true);
-  if (!absl::IsFailedPrecondition(status)) return status;
+absl::Status RepeatCompaction(pb::IndexRecord& index, uint64_t version, v1::PublishMode mode) {
   const pb::VersionRecord& record = index.versions().at(version);
+  const bool is_loading = IsPending(index, version);
+  // A loading compaction needs no repetition, so success would claim a role that it does not get.
+  const pb::TagRecord& tag = GetTag(index, version);
+  const bool gets_requested_role =
+      record.compacted_version() == tag.current_version() ||
+      (mode == v1::PUBLISH_MODE_LOAD && record.compacted_version() == tag.canary_version());
+  if (!is_loading || gets_requested_role) {
+    absl::Status status = is_loading ? absl::OkStatus() : CheckCompaction(index, version);
+    if (status.ok()) StartPublication(index, version, /*is_compaction=*/true);
+    if (!absl::IsFailedPrecondition(status)) return status;
+  }
   return absl::FailedPreconditionError(absl::StrFormat(
-      "version %d of index \"%s\" is an obsolete compaction of version %d; to serve or load the "
-      "rows of build %d, name version %d",
-      version, index.name(), record.compacted_version(), GetInputVersion(record),
-      FollowCompactions(index, record.original_version())));
+      "version %d of index \"%s\" is %s compaction of version %d; to serve or load the rows of "
+      "build %d, name version %d",
+      version, index.name(), is_loading ? "a loading" : "an obsolete", record.compacted_version(),
+      GetInputVersion(record), FollowCompactions(index, record.original_version())));
 }
 
 void ReplaceCompactedVersion(pb::IndexRecord& index, uint64_t version) {
@@ -421,44 +428,79 @@ void ReplaceCompactedVersion(pb::IndexRecord& index, uint64_t version) {
   AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_PUBLISHED);
 }
 
-absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
-  // A correction changes no row, and the version that a rollback serves must keep its recall too.
-  if (IsPublicationHeld(index, GetSummary(index, version).model_tag()) &&
-      !IsDerivedVersion(index.versions().at(version))) {
+absl::Status CheckNotUnpublished(const pb::IndexRecord& index, std::string_view model_tag,
+                                 uint64_t build_version) {
+  const auto unpublished = index.unpublished_tags().find(model_tag);
+  if (unpublished == index.unpublished_tags().end() ||
+      build_version > unpublished->second.last_reserved_version()) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      "its model tag was unpublished during the build; `flashvec publish` serves it again");
+}
+
+bool IsBeingReplaced(const pb::TagRecord& tag) {
+  return tag.pending_version() != 0 && !tag.is_pending_canary() && !tag.is_pending_compaction();
+}
+
+// Whether the build from input files that `version` derives from may replace the served version
+// without an operator's command.
+absl::Status CheckBuildOrder(const pb::IndexRecord& index, uint64_t version) {
+  const std::string& model_tag = GetSummary(index, version).model_tag();
+  const uint64_t build_version = FindInputVersion(index, version);
+  if (IsPublicationHeld(index, model_tag)) {
     return absl::FailedPreconditionError(
         "a rollback holds automatic publication until `flashvec release`; `flashvec publish` "
         "overrides it");
   }
-  const auto unpublished = index.unpublished_tags().find(GetSummary(index, version).model_tag());
-  if (unpublished != index.unpublished_tags().end() &&
-      version <= unpublished->second.last_reserved_version()) {
-    return absl::FailedPreconditionError(
-        "its model tag was unpublished during the build; `flashvec publish` serves it again");
-  }
+  RETURN_IF_ERROR(CheckNotUnpublished(index, model_tag, build_version));
   const pb::TagRecord& tag = GetTag(index, version);
-  const bool is_being_replaced =
-      tag.pending_version() != 0 && !tag.is_pending_canary() && !tag.is_pending_compaction();
+  uint64_t newest_build = tag.newest_build_version();
+  if (IsBeingReplaced(tag)) {
+    newest_build = std::max(newest_build, FindInputVersion(index, tag.pending_version()));
+  }
+  if (newest_build <= build_version) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the later build of version %d was published first", newest_build));
+}
+
+// See PublishRequest.is_automatic. The build of `version` is not served.
+absl::Status CheckAutomaticRequest(const pb::IndexRecord& index, uint64_t version) {
+  RETURN_IF_ERROR(CheckBuildOrder(index, version));
+  const pb::TagRecord& tag = GetTag(index, version);
+  const uint64_t build_version = FindInputVersion(index, version);
+  const pb::BuildLogEntry* build = FindBuildLogEntry(index, build_version);
+  if (tag.newest_build_version() == build_version ||
+      (build != nullptr && build->state() == pb::BuildLogEntry::STATE_PUBLISHED)) {
+    return absl::FailedPreconditionError(
+        "a rollback or another command has withdrawn it; `flashvec publish` serves it again");
+  }
+  const uint64_t canary_version =
+      tag.is_pending_canary() ? tag.pending_version() : tag.canary_version();
+  if (FindInputVersion(index, canary_version) <= build_version) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("a later build is loaded as canary %d", canary_version));
+}
+
+absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  if (!IsDerivedVersion(record)) return CheckBuildOrder(index, version);
+  // A correction changes no row, and the version that a rollback serves must keep its recall too.
+  RETURN_IF_ERROR(CheckNotUnpublished(index, record.summary().model_tag(), version));
+  const pb::TagRecord& tag = GetTag(index, version);
+  const bool is_being_replaced = IsBeingReplaced(tag);
   // A correction leaves a canary in place, so its build retries until that has loaded.
   absl::Status correction_status =
       !tag.is_pending_canary()
           ? absl::OkStatus()
           : absl::UnavailableError(absl::StrFormat("canary %d is loading", tag.pending_version()));
-  if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
+  if (const uint64_t base = record.recalibrated_version(); base != 0) {
     if (ServesCorrectedVersion(index, version) && !is_being_replaced) return correction_status;
     return CreateReplacedListsError(base);
   }
-  if (const uint64_t base = index.versions().at(version).rebuilt_version(); base != 0) {
-    if (ServesRebuiltShards(index, version) && !is_being_replaced) return correction_status;
-    return absl::FailedPreconditionError(
-        absl::StrFormat("it rebuilds version %d, which another version replaces", base));
-  }
-  uint64_t newest_build = tag.newest_build_version();
-  if (is_being_replaced) {
-    newest_build = std::max(newest_build, FindInputVersion(index, tag.pending_version()));
-  }
-  if (newest_build <= version) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("the later build of version %d was published first", newest_build));
+  if (ServesRebuiltShards(index, version) && !is_being_replaced) return correction_status;
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "it rebuilds version %d, which another version replaces", record.rebuilt_version()));
 }
 
 absl::Status CreateUnknownTagError(const pb::IndexRecord& index, std::string_view model_tag) {
@@ -673,13 +715,22 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
     return absl::InvalidArgumentError(absl::StrCat("mode ", request.mode(), " is unknown"));
   }
   if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return UnloadVersion(index, version);
+  if (request.is_automatic()) {
+    const uint64_t served_version = GetTag(index, version).current_version();
+    if (FindInputVersion(index, served_version) == FindInputVersion(index, version)) {
+      return absl::OkStatus();
+    }
+    RETURN_IF_ERROR(AddContext(
+        CheckAutomaticRequest(index, version),
+        absl::StrFormat("version %d of \"%s\" is not published", version, index.name())));
+  }
   RETURN_IF_ERROR(
       CheckWritesAreRetained(index, version, GetSummary(index, version).base_revision()));
   if (std::ranges::count(ListLoadedVersions(index), version) == 0) {
     RETURN_IF_ERROR(CheckRecordCapacity(index, index.versions().at(version).shards_size()));
   }
   if (IsRepeatedCompaction(index, version)) {
-    RETURN_IF_ERROR(RepeatCompaction(index, version));
+    RETURN_IF_ERROR(RepeatCompaction(index, version, request.mode()));
   } else if (request.mode() == v1::PUBLISH_MODE_LOAD) {
     RETURN_IF_ERROR(LoadCanary(index, version));
   } else {

@@ -760,6 +760,36 @@ TEST_F(ReconcilerTest, PublishingARefusedCompactionOfTheStandbyDoesNotServeIt) {
   EXPECT_THAT(PublishManually(first), IsError(kFailedPrecondition, "obsolete compaction"));
 }
 
+TEST_F(ReconcilerTest, PublishingALoadingCompactionOfTheStandbyIsRefused) {
+  PublishVersions(2);
+  const uint64_t compaction = RegisterCompaction(1);
+  ASSERT_OK(RequestAutomaticPublication(index_, compaction));
+  EXPECT_THAT(PublishManually(compaction), IsError(kFailedPrecondition, "name version 1"));
+  ASSERT_OK(PublishManually(1));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, AnAutomaticRequestUndoesNoRollbackAndNoUnpublish) {
+  v1::PublishRequest request;
+  request.set_is_automatic(true);
+  PublishVersions(2);
+  const uint64_t canary = RegisterVersion();
+  ASSERT_OK(PublishInMode(canary, v1::PUBLISH_MODE_LOAD));
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
+  EXPECT_THAT(PublishManually(canary, request), IsError(kFailedPrecondition, "holds"));
+  ReleaseHold(index_, {});
+  EXPECT_THAT(PublishManually(2, request), IsError(kFailedPrecondition, "withdrawn"));
+  ASSERT_OK(PublishManually(canary, request));
+  EXPECT_OK(PublishManually(canary, request));
+  EXPECT_EQ(GetCurrentVersion(), canary);
+
+  const uint64_t unpublished_build = RegisterVersion();
+  index_.set_last_reserved_version(unpublished_build);
+  ASSERT_OK(UnpublishTag(index_, ""));
+  EXPECT_THAT(PublishManually(unpublished_build, request),
+              IsError(kFailedPrecondition, "unpublished"));
+}
+
 TEST_F(ReconcilerTest, AHoldDoesNotStopTheCorrectionOfTheServedVersion) {
   PublishVersions(2);
   const uint64_t withdrawn_correction = RegisterVersion({.recalibrated_version = 2});

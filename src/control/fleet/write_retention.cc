@@ -18,6 +18,10 @@ void AdvanceExpiredRevision(Duration retention, const LogUsage& usage, pb::Index
   const auto get_age = [&](const pb::RevisionTime& sample) {
     return std::chrono::seconds(usage.unix_seconds - sample.unix_seconds());
   };
+  // A time that a wrong clock left in the future would never expire.
+  for (pb::RevisionTime& sample : samples) {
+    sample.set_unix_seconds(std::min(sample.unix_seconds(), usage.unix_seconds));
+  }
   while (!samples.empty() && get_age(samples[0]) > retention) {
     index.set_expired_revision(samples[0].revision());
     samples.erase(samples.begin());
@@ -40,7 +44,7 @@ void RecordUnloadTimes(int64_t unix_seconds, pb::IndexRecord& index) {
   for (auto& [version, record] : *index.mutable_versions()) {
     if (std::ranges::count(loaded_versions, version) != 0) {
       record.clear_unload_unix_seconds();
-    } else if (!record.has_unload_unix_seconds()) {
+    } else if (!record.has_unload_unix_seconds() || record.unload_unix_seconds() > unix_seconds) {
       record.set_unload_unix_seconds(unix_seconds);
     }
   }

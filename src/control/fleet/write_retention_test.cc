@@ -37,6 +37,13 @@ TEST_F(WriteRetentionTest, KeepsTheRetentionPeriodWithFewSamples) {
   }
 }
 
+TEST_F(WriteRetentionTest, TrimsAgainAfterAForwardStepOfTheClockIsCorrected) {
+  AddVersion(1, 5);
+  AdvanceTrimmedRevision({}, {.head_revision = 1, .unix_seconds = 1'000'000}, index_);
+  EXPECT_EQ(TrimUntil(500), 5);
+  EXPECT_GT(TrimUntil(2000), 1890);
+}
+
 TEST_F(WriteRetentionTest, TheRevisionsOfADroppedIndexDoNotCountAsTrimmed) {
   usage_.start_revision = 5;
   AddVersion(1, 5);

@@ -1,0 +1,14 @@
+# A forward step of the leader's clock stopped the trimming of the write log
+
+**Found by** an independent test (a model).
+
+**How it showed.** The clock was a year ahead for 2 s. Afterwards no segment was deleted, also after a restart.
+
+**Cause.** The index record kept a revision's time and an unload time from the future. Their ages were negative, so they never expired.
+
+**Fix.** A stored time above the current one is lowered to it.
+
+**Cost.** A backward step that is corrected now ends a retention period early, as a forward step does. Loaded versions and running builds keep their writes regardless of the time, and a version or export
+that needs trimmed writes is refused.
+
+**Tests.** `TrimsAgainAfterAForwardStepOfTheClockIsCorrected`.
