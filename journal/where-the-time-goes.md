@@ -24,7 +24,7 @@ Commit "serve: refuse a divided scan whose returned parts cannot finish" against
 on a 32-core Zen 3 VM that ran nothing else. Each round had its own 10,000 queries and seed. **The host disturbed rounds 2 and 3**: the VM's cores
 waited 284 and 551 s for it in the two runs of round 2, against 3 and 15 s in round 1, and the CPU time of a query rose up to fourfold. So one
 round compares the two, and the phases are from it. These cores are slower than those of the first table, so the two tables do not compare.
-The later commit "serve: move no part of a scan to a node beyond its scan time" is not in these runs. [Six trials with it](../docs/benchmarks.md#20-nodes) on Zen 5 missed
+The later commit "serve: move no part of a scan to a node beyond its scan time" is not in these runs. [Six trials with it](#later-trials) on Zen 5 missed
 0.04% to 0.59%, depending more on the seed than on the rate. In the one that was examined, two of the 60 seconds had 60% of the misses.
 
 **The limit** of the drives is now 9,200 queries/s, at 3.25 MB each. The cores allow 5,400 to 6,200, at the 3.2 to 3.7 ms that a query takes at
@@ -97,6 +97,20 @@ Two earlier runs on other Zen 3 VMs, with trials of 20 s:
   at 1,728 queries/s. So the timers and the fixes since 0.5.0 cost nothing measurable.
 - The first version of the [divided scans](divided-scans.md), which planned queries on arrival, missed 16% to 24% at 4,900 queries/s, mostly by timeouts. Its
   queueing was 0.02 ms and the row of other queries 7 ms, which showed that admission no longer shed load. That rule was removed.
+
+### Later trials
+
+On an idle Zen 5 VM, 56b43d33 held the service level in two of six trials of 60 s, each with its own seed and no control. Its index is from before the
+[smaller margins of large queries](outlier-margins.md). The trials at 3,600 queries/s alternated with e8b30535, whose nodes and lists work as those of 0.5.0.
+
+| Queries/s | Missed | Mean ms | e8b30535: missed; mean ms |
+| --- | --- | --- | --- |
+| 3,600 | 0.59%, 0.078%, 0.12% | 4.8 to 5.6 | 0.61%, 0.54%, 0.39%; 6.2 to 6.4 |
+| 2,800 | 0.15%, 0.12%, 0.043% | 4.3 to 4.5 | Not run |
+
+[Three undisturbed rounds](../docs/benchmarks.md#20-nodes) of 40f3984d on Zen 3 followed, in which the cores waited under 3 s for the host in each run. They confirm the first table:
+a query takes 3.5 to 3.7 ms of CPU time at every rate, so 20 cores saturate at about 5,500 queries/s, and the aim of 5,060 would need the service level at 92% utilization.
+At 3,100 queries/s the misses fell sixfold against 0.5.0, but stay above 0.1%. The goodput of 2,300 is 2.4 times below the cores' limit, and 4 times below the drives'.
 
 ### The build after it
 
