@@ -154,7 +154,21 @@ These are single runs on a busy machine. Each entry has the scanned cells and th
 | 20 variants, `l2`, 100,000, k = 1 for a row's own vector | 125, 125 | 1,244, 632 |
 
 **What remains.** This is still an estimate, and no bound. A rare row is found only as often as its cell is scanned, so a handful of them among
-common rows that need few cells can be missed. The case of `RowSearchKnownIssueTest` rose from 0.55 to 1.00 at k = 2 and from 0.86 to 1.00 at k = 5, and from 0.898 to 0.99 at k = 10 once the wider bound applied below 16 results instead of 8. The test now has a case in which a distance limit admits one row, with 0.67.
+common rows that need few cells can be missed. The case of `RowSearchKnownIssueTest` rose from 0.55 to 1.00 at k = 2 and from 0.86 to 1.00 at k = 5, and from 0.898 to 0.99 at k = 10 once the wider bound applied below 16 results instead of 8.
+
+A case in which a distance limit admits one row had 0.67. I had expected an unscanned cell, but the row's code had an error beyond the margin of 2.45 standard errors,
+and similar queries all share that error. While a search has fewer than 16 results, its margin is now 1.6 times as wide.
+
+| Mixtures under `ip` with a recall below 0.9 at some depth | Before | Now |
+| --- | --- | --- |
+| Numbers 6 to 299, which chose the margin | 3, with 0.67 to 0.84 | 0 |
+| Numbers 300 to 599 | 7, with 0.69 to 0.90 | 1, with 0.85 |
+| Numbers 600 to 899 | Not measured | 1, with 0.83 |
+| Records that a search reads at k = 1 / 10 / 200 | 71 / 111 / 745 | 79 / 129 / 745 |
+
+In the two others, the cell of a row that many queries need is not among the first 40% or so. Allowing the misses of 2 results instead of 5 for the wider bound repaired
+only one of them, and scanned 13% to 16% more cells in all searches with few results, so it was not kept. `RowSearchKnownIssueTest` has the other. Of 150 mixtures under `l2`, one has 0.88 at k = 1,000,
+as before, and none of 150 under `cosine` misses the target.
 
 ## Filters and deleted rows
 

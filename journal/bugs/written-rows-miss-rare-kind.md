@@ -11,6 +11,8 @@ limit set the bound, and the tail of the common rows predicted nothing beyond it
 **Fix.** A search with fewer than 16 results must also pass for a bound within the measured tail. A result beyond the tail counts as
 evidence of misses by the rank of its cell. See [the design](../written-rows.md#rare-kinds-of-row), which also says what remains.
 
+Such a search also has a wider margin for the errors of its codes, for about 15% more exact distances.
+
 **Cost.** When the limit was 8 results, such a search took 2 to 3 times the CPU time on `tower`: 419 instead of 187 µs for 300,000 rows.
 
 **Test.** `RowSearchRareKindTest`, and the depths 1, 2 and 5 of `RowSearchMixtureTest`.

@@ -34,6 +34,9 @@ constexpr size_t kPrefixDivisor = 16;
 // cells. The allowed misses are then those of the last count of results.
 constexpr size_t kWideBoundRank = 16;
 constexpr size_t kWideBoundResultCount = 5;
+// Similar queries have the same error for a row that they all need, so with that few results, the
+// margin of a code also has this multiple of its usual standard errors.
+constexpr float kWideMarginFactor = 1.6F;
 
 // The times to score a centroid, to read a record and to scan a cell.
 constexpr size_t kPostingsPerCentroid = 4;
@@ -208,8 +211,10 @@ void RowSearch::ScanNextCell() {
   cell.EstimateScores(function_, query_.vector, rounded_, rows.size(),
                       cells.size() > kCodePrefetchDistance ? cells[kCodePrefetchDistance] : nullptr,
                       estimates);
+  const float error_count =
+      (results_.size() < kPrefixDivisor ? kWideMarginFactor : 1) * error_count_;
   RowCell::Scores bounds =
-      cell.ComputeLowerBounds(function_, query_.vector, query_norm_, error_count_, estimates);
+      cell.ComputeLowerBounds(function_, query_.vector, query_norm_, error_count, estimates);
   const auto get_position = [&, is_gathered = bitmap_.is_restricted()](uint32_t index) {
     return is_gathered ? indices[index] : index;
   };

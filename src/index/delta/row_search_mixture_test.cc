@@ -170,9 +170,18 @@ TEST(RowSearchRareKindTest, FindsAFrequentNeighborInACellOfAnotherKind) {
               testing::Each(testing::Ge(kRecallTarget)));
 }
 
-// An expected failure, for a distance limit that admits one row.
-TEST(RowSearchKnownIssueTest, StillMissesTheOnlyRowWithinTheDistanceLimit) {
-  EXPECT_THAT(MeasureRecalls(kInnerProduct, GetMixture(/*number=*/14)),
+// The code of that row has a large error in the direction of all queries.
+TEST(RowSearchRareKindTest, FindsTheOnlyRowWithinTheDistanceLimit) {
+  for (const size_t number : {14, 154, 167}) {
+    EXPECT_THAT(MeasureRecalls(kInnerProduct, GetMixture(number)),
+                testing::Each(testing::Ge(kRecallTarget)))
+        << "mixture " << number;
+  }
+}
+
+// An expected failure. The cell of a row that many queries need ranks after half of all cells.
+TEST(RowSearchKnownIssueTest, StillMissesAFrequentNeighborInALateCell) {
+  EXPECT_THAT(MeasureRecalls(kInnerProduct, GetMixture(/*number=*/424)),
               testing::Contains(testing::Lt(kRecallTarget)));
 }
 
