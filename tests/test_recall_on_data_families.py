@@ -91,3 +91,15 @@ def test_every_kind_of_request_reaches_the_target(cluster, seed):
     )
     cluster.run("drop", name)
     assert not shortfalls
+
+
+def test_filtered_queries_among_near_duplicates_reach_the_target(cluster):
+    family = DataFamily(6)
+    vectors, attributes = family.generate_rows(20_000)
+    log, options = family.generate_queries(1500)[0], {"k_range": 100, "max_excluded_ids": 0}
+    index = ScoredIndex(cluster, "near-duplicates", "l2", vectors, attributes, log, **options)
+    is_eligible, condition = attributes["price"] < 90, {"price": {"$lt": 90}}
+    for k in (1, 3):
+        assert not misses_target(
+            *index.count_hits(vectors[-300:], k, is_eligible, filter=condition)
+        )

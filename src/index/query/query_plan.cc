@@ -11,6 +11,7 @@
 #include "index/query/changed_regions.h"
 #include "index/query/displacement.h"
 #include "index/query/list_tier.h"
+#include "index/query/near_duplicates.h"
 #include "index/query/request_merge.h"
 #include "index/recall_promise.h"
 
@@ -521,6 +522,11 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   inputs.uses_precise_lists = demand.uses_precise_lists;
   inputs.added_miss_rate = state_.added_miss_rate;
   inputs.miss_factor = 1U << 2 * planner_.GetShortfallStrictness();
+  if (inputs.checks_codes && CanUsePreciseLists() &&
+      EndsAmongNearDuplicates(sample, query_.k, allowed_rate)) {
+    SwitchToPreciseLists(demand);
+    return true;
+  }
   const MissRates rates = EstimateMissRates(inputs);
   if (rates.GetTotal() <= max_rate) {
     const bool has_too_few_lists = state_.checks != Checks::kNone && !planner_.is_exhaustive() &&
