@@ -25,7 +25,7 @@ Queries at 1% of the usual distance from the center, with a seed that did not ch
 | A lower bound of the anchor distance | It does not detect the mean of one cluster |
 | A lower bound of the sum of squared affinities | It detects a third of the centers of three clusters |
 
-**Cost.** Up to about 0.2% of ordinary queries take a second batch. The center of a cluster with under about ten anchors is usually not detected, and is left to the audit.
+**Cost.** Up to about 0.2% of ordinary queries take a second batch. This bound usually misses the center of a cluster with under about ten anchors.
 With three clusters of 50,000 rows and a log of 400 queries, the centers had 0.64. Ten other layouts of 4 to 30 clusters, with 500 to 6,000 queries, had at least 0.94.
 Repeating those three centers caused a recalibration after one audit, and they then had 0.95.
 
@@ -38,7 +38,21 @@ A simulation of the bound with 200 fit queries and 20 seeds shows what more anch
 
 So a cluster needs about ten anchors and 60 queries, whatever their ratio. This was not built: it helps only a narrow range of logs, and the regressions share the anchors.
 
-**Tests.** `test_queries_near_the_mean_of_the_rows_reach_the_target`. `test_queries_near_the_center_of_a_small_cluster_reach_the_target` is an expected failure.
+**Small clusters.** Calibration now finds such centers itself. It shifts each anchor to the mean of the queries around it, and keeps the 16 largest clusters
+with at most 240 queries and a low intrinsic dimension. A [shortfall region](../shortfall-regions.md) covers each center, up to 0.63 times the distance of the nearest query.
+The three centers above rose from 0.64 / 0.66 to 0.98 / 0.99 at k = 10 / 100, with 64 lists instead of 8. Ordinary queries read the same lists, there and in two layouts with new seeds,
+whose centers already had 0.94. A simulation with 20 seeds gives the share of the centers, and of the ordinary queries, in a region:
+
+| Dimensions | One cluster, 200 fit queries | Three, 200 | Six, 200 | Ten, 1,000 |
+| --- | --- | --- | --- | --- |
+| 4 | 70%, 0.11% | 58%, 0.24% | 23%, 0.30% | 55%, 0.18% |
+| 8 | 100%, 0.01% | 97%, 0.04% | 68%, 0.06% | 100%, 0.03% |
+| 12 | 100%, 0.01% | 95%, 0.01% | 54%, 0.01% | 96%, 0.01% |
+| 32 | 15%, 0 | 10%, 0 | 3%, 0 | 5%, 0 |
+
+The mean of about 30 queries is often too far from the center, which is then left to the bound and the audit. Stored versions get the regions with their next calibration.
+
+**Tests.** `test_queries_near_the_mean_of_the_rows_reach_the_target`, `test_queries_near_the_center_of_a_small_cluster_reach_the_target`.
 
 ## Means of queries on trained embeddings
 

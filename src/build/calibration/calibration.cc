@@ -10,6 +10,7 @@
 #include <absl/strings/str_format.h>
 #include <absl/types/span.h>
 
+#include "build/calibration/cluster_centers.h"
 #include "build/calibration/difficulty_regression.h"
 #include "build/calibration/exclusion_curve.h"
 #include "build/calibration/filter_round.h"
@@ -272,8 +273,11 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
   FitOutlierScores(samples, model);
   const size_t anchor_limit =
       std::max(kMinAnchorLimit, kMaxAnchorValueCount / samples[0]->vector_size());
-  *model.mutable_anchors() = TrainQueryAnchors(
-      CollectVectors(samples), std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
+  const Matrix vectors = CollectVectors(samples);
+  *model.mutable_anchors() =
+      TrainQueryAnchors(vectors, std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
+  const auto center_regions = FindClusterCenterRegions(state.metric(), vectors, model.anchors());
+  model.mutable_shortfall_regions()->Assign(center_regions.begin(), center_regions.end());
   std::vector<FitQuery> queries = ClusterQueries(samples, state);
   StoreFrequentQueries(samples, queries, *model.mutable_anchors());
   std::vector<std::vector<float>> affinities(samples.size());
