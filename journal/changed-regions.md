@@ -55,6 +55,6 @@ A version with regions adds up to 1,024 distances and 256 KiB to each query. The
 
 ## Limits
 
-- A version stores [all removed rows if they are few](bugs/small-removed-groups.md). Otherwise, fewer than 20 changed rows form no region. The samples have up to 16,384 rows, so neither does a region with under about 0.1% of the changes.
+- A version stores [all removed rows if they are few](bugs/small-removed-groups.md). Otherwise it stores their densest groups. Fewer than 20 written rows form no region. The samples have up to 16,384 rows, so neither does a region with under about 0.1% of the changes.
 - A build from an export has no earlier removed regions. A small region then has the recall of any other that is below a twentieth of the sample; cases with new lists had 0.75 to 0.89.
 - Nodes of 0.5.0 ignore the regions.

@@ -125,3 +125,13 @@ def test_small_groups_of_removed_rows_outlast_new_training(cluster):
     assert rebuild_index(cluster, index, "--retrain")
     queries = np.repeat(centers, 50, axis=0) + 0.2 * generate_vectors(random, 600)
     assert measure_recall(index, queries, 10) >= TARGET
+
+
+def test_small_group_among_many_removed_rows_reaches_the_target(cluster):
+    random = np.random.default_rng(3)
+    base, log, centers = (generate_vectors(random, count) for count in (20_000, 3000, 12))
+    index = ScoredIndex(cluster, "small-among-many", "ip", base, {}, log, k_range="10:30")
+    index.delete_rows(np.union1d(index.find_neighbors(centers, 12), np.arange(600)))
+    rebuild_index(cluster, index)
+    queries = np.repeat(centers, 50, axis=0) + 0.2 * generate_vectors(random, 600)
+    assert measure_recall(index, queries, 10) >= TARGET

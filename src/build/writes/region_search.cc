@@ -10,6 +10,7 @@
 #include "build/planning/stage_builder.h"
 #include "build/task/float_matrix.h"
 #include "build/writes/change_sample.h"
+#include "build/writes/removed_groups.h"
 #include "index/kernels/exact_search.h"
 #include "index/kernels/kmeans.h"
 #include "index/query/changed_regions.h"
@@ -47,17 +48,20 @@ struct JoinedSample {
   MatrixView GetFirstRows(size_t count) const {
     return rows.view().SliceRows(0, std::min(count, rows.row_count()));
   }
+  MatrixView GetSample() const { return GetFirstRows(GetChangeSampleSize(rows.dimension())); }
 
   Matrix rows;
   uint64_t row_count = 0;
 };
 
+// Also adds the rows of `changed` that have one of `group_indices`.
 void AddConcentratedRows(Metric metric, MatrixView queries, const JoinedSample& changed,
-                         const JoinedSample& live, RegionRows& result) {
-  const MatrixView rows = changed.GetFirstRows(GetChangeSampleSize(changed.rows.dimension()));
+                         const JoinedSample& live, std::span<const uint64_t> group_indices,
+                         RegionRows& result) {
+  const MatrixView rows = changed.GetSample();
   const MatrixView reference = live.GetFirstRows(rows.row_count());
   if (reference.row_count() < kMinConcentratedRowCount) return;
-  std::set<uint64_t> indices;
+  std::set<uint64_t> indices(group_indices.begin(), group_indices.end());
   // A row finds itself too.
   for (const GroundTruth& results :
        {FindConcentratedRows(metric, rows, reference, queries, kMinConcentratedRowCount),
@@ -88,12 +92,15 @@ size_t GetMaxRegionCount(size_t dimension) {
                     kMaxChangedRegionCount / 2);
 }
 
-// AddConcentratedRows misses a small group, and under inner product any that no sampled query is
-// near. Adds all of `removed` instead if the regions can hold them, and returns whether it did.
+// The rows that the regions of one kind can store.
+size_t GetRowCapacity(size_t dimension) { return GetMaxRegionCount(dimension) * kRowsPerRegion; }
+
+// A search for groups can miss a small one. Adds all of `removed` instead if the regions can hold
+// them, and returns whether it did.
 bool AddAllRemovedRows(const JoinedSample& removed, const JoinedSample& live, RegionRows& result) {
   const double row_count = std::accumulate(result.weights.begin(), result.weights.end(),
                                            static_cast<double>(removed.row_count));
-  const size_t capacity = GetMaxRegionCount(removed.rows.dimension()) * kRowsPerRegion;
+  const size_t capacity = GetRowCapacity(removed.rows.dimension());
   if (removed.rows.row_count() != removed.row_count || row_count > static_cast<double>(capacity) ||
       row_count > kMaxCompleteRemovedShare * static_cast<double>(live.row_count)) {
     return false;
@@ -115,7 +122,9 @@ void AddRegions(const RegionRows& changed, bool is_removed, pb::ProbeModel& mode
     for (const uint32_t row : members) {
       region.set_row_count(region.row_count() + changed.weights[row]);
     }
-    const size_t sampled_count = std::min(members.size(), kRowsPerRegion);
+    const size_t sampled_count = is_removed && changed.weights.size() <= GetRowCapacity(dimension)
+                                     ? members.size()
+                                     : std::min(members.size(), kRowsPerRegion);
     for (size_t i = 0; i < dimension; ++i) {
       for (size_t row = 0; row < sampled_count; ++row) {
         region.add_sample(changed.rows.row(members[row * members.size() / sampled_count])[i]);
@@ -192,9 +201,12 @@ absl::Status SetChangedRegions(const TaskContext& context, pb::ProbeModel& model
   const MatrixView queries =
       logs.empty() ? live.rows.view().SliceRows(live.rows.row_count() - row_count, row_count)
                    : ViewFloatMatrix(logs[0]);
-  AddConcentratedRows(context.spec().metric(), queries, written, live, written_rows);
+  const Metric metric = context.spec().metric();
+  AddConcentratedRows(metric, queries, written, live, /*group_indices=*/{}, written_rows);
   if (!AddAllRemovedRows(removed, live, removed_rows)) {
-    AddConcentratedRows(context.spec().metric(), queries, removed, live, removed_rows);
+    const std::vector<uint64_t> group_indices = FindRemovedGroups(
+        metric, removed.GetSample(), live.GetSample(), GetRowCapacity(no_rows.dimension()));
+    AddConcentratedRows(metric, queries, removed, live, group_indices, removed_rows);
   }
   model.clear_changed_regions();
   AddRegions(written_rows, /*is_removed=*/false, model);
