@@ -32,7 +32,9 @@ nested. The training samples use the hash modulo the row count, and share nothin
 
 The limit is 0.3, where half of the candidates are lost. Row indices needed more: a reordered export moves
 every id. The distribution test alone accepts that, but misses a rotation of isotropic rows. The correlation
-tells whether the rows are the same items, so it decides which test applies.
+tells whether the rows are the same items, so it decides which test applies. No test can detect a rotation of isotropic
+rows with new ids, since that export has exactly the distribution of a new catalog of the served model.
+`test_new_model_with_the_same_distribution_and_new_ids_is_refused` is an expected failure.
 
 Rejected: a space id that each build inherits, compared in the catalog. It needs no read of the store, but
 two builds that start before anything is served get different ids. `space_version` remains only to reset

@@ -64,6 +64,8 @@ now replaces only the least strict ones, and has their strictness. Giving it the
 
 ## What remains
 
-A shortfall among the written rows gets no region, which would not change their search. It is corrected only by a rebuild.
+A shortfall among the written rows gets no region, and is corrected only by a rebuild or a compaction. Nodes could search those rows more strictly inside a region. That was
+not built: the audit names all queries with a written neighbor, so the region would cover the traffic and multiply the reads of its lists, which are not at fault. The audit
+would then also find no shortfall, so no rebuild would remove the region. `KnownIssueAShortfallAmongWrittenRowsGetsNoRegion` shows the present behavior.
 
 **Tests.** `ShortfallRegionsTest`, `test_five_queries_slightly_below_the_target_are_corrected_alone`, `test_shortfall_that_queries_cannot_estimate_is_corrected_or_refused`.

@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from harness import generate_dataset
-from harness.data_families import ScoredIndex, estimate_recall, misses_target
+from harness import generate_dataset, search_exactly, write_matrix
+from harness.data_families import ScoredIndex, estimate_recall
+from harness.exports import build_export
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 from test_changed_regions import generate_vectors
 from test_drift import NO_AUDITS, build_and_delete_input, find_missed_topic, generate_mix
@@ -55,31 +56,50 @@ def test_frequent_query_reaches_the_target_under_every_filter(start_cluster):
 
 
 @pytest.mark.xfail(
-    reason="a version stores at most 512 removed rows", raises=AssertionError, strict=True
+    reason="a group among many removed rows can be as dense as chance",
+    raises=AssertionError,
+    strict=True,
 )
-def test_small_group_among_many_removed_rows_reaches_the_target(start_cluster):
+def test_every_small_group_among_a_tenth_of_the_rows_reaches_the_target(start_cluster):
     settings = NO_AUDITS | {"controller.auto_compaction": False}
-    cluster, random = start_cluster(nodes=1, workers=2, settings=settings), np.random.default_rng(3)
-    base, log, centers = (generate_vectors(random, count) for count in (20_000, 3000, 12))
-    index = ScoredIndex(cluster, "items", "ip", base, {}, log, k_range="10:30")
-    index.delete_rows(np.union1d(index.find_neighbors(centers, 12), np.arange(600)))
+    cluster = start_cluster(nodes=1, workers=2, settings=settings)
+    random = np.random.default_rng(11)
+    base, log = generate_vectors(random, 20_000), generate_vectors(random, 2400)
+    log, centers = log[:2000], log[2300:2312]
+    index = ScoredIndex(cluster, "items", "l2", base, {}, log, k_range="10:30", max_excluded_ids=0)
+    scattered_ids = random.choice(len(base), 2000, replace=False)
+    index.delete_rows(np.union1d(index.find_neighbors(centers, 15), scattered_ids))
     cluster.run("rebuild", "items")
-    queries = np.repeat(centers, 50, axis=0) + 0.2 * generate_vectors(random, 600)
-    assert estimate_recall(*index.count_hits(queries, 10))[0] >= TARGET
+    for center in centers:
+        queries = center + 0.2 * generate_vectors(random, 100)
+        recall = estimate_recall(*index.count_hits(queries, 10))[0]
+        assert recall >= TARGET
 
 
 @pytest.mark.xfail(
-    reason="a cluster with few anchors does not show its center", raises=AssertionError, strict=True
+    reason="rows with close variants are easier than queries", raises=AssertionError, strict=True
 )
-def test_queries_near_the_center_of_a_small_cluster_reach_the_target(start_cluster):
-    cluster, random = (
-        start_cluster(nodes=1, workers=2, settings=NO_AUDITS),
-        np.random.default_rng(1),
-    )
-    centers = random.normal(0, 10, (3, 8))
-    rows = np.float32(random.normal(centers[random.integers(3, size=150_400)]))
-    base, log = np.split(rows, [150_000])
-    options = {"k_range": "10:100", "max_excluded_ids": 0}
-    index = ScoredIndex(cluster, "items", "l2", base, {}, log, **options)
-    queries = np.float32(random.normal(np.repeat(centers, 10, axis=0), 0.02))
-    assert not misses_target(*index.count_hits(queries, 100))
+def test_build_without_a_query_log_reaches_the_target(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
+    random = np.random.default_rng(1)
+    base = np.float32(random.normal(np.repeat(random.normal(size=(1000, 24)), 15, axis=0), 0.3))
+    write_matrix(path := tmp_path / "base.fbin", base)
+    cluster.build("items", path, "l2", k_range="10:10", max_excluded_ids=0)
+    queries = np.float32(random.normal(0, 0.85, (300, 24)))
+    results = cluster.connect().search_batch("items", queries, 10, timeout=60)
+    expected_ids = search_exactly(base, queries, 10, "l2")[0]
+    pairs = zip(results, expected_ids, strict=True)
+    assert np.mean([np.isin(result.ids, ids) for result, ids in pairs]) >= TARGET
+
+
+@pytest.mark.xfail(
+    reason="the export equals a new catalog of the served model", raises=AssertionError, strict=True
+)
+def test_new_model_with_the_same_distribution_and_new_ids_is_refused(start_cluster):
+    cluster, random = start_cluster(nodes=1, workers=2), np.random.default_rng(1)
+    vectors, ids = np.float32(random.normal(size=(2000, 16))), np.arange(2000)
+    rotation = np.float32(np.linalg.qr(random.normal(size=(16, 16)))[0])
+    options = {"k_range": "10:10", "max_excluded_ids": 0}
+    build_export(cluster, "items", ids, vectors, **options)
+    build = build_export(cluster, "items", ids + 2000, vectors @ rotation, check=False, **options)
+    assert build.returncode != 0

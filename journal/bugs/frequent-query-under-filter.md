@@ -32,6 +32,18 @@ None was kept. The last makes the most frequent queries, whose mean recall is 0.
 With the precise tier as the default, 60,000 rows of `tower`, 12 frequent queries and 50 ranges have 0.8% / 0.3% / 0 of the pairs below 0.89 at k = 10 / 30 / 100,
 and the lowest has 0.8. Twelve other queries have 10.8% / 6.8% / 3.7%. No further option was built: the one that works makes the most frequent queries slower.
 
+Two further attempts used 30,000 rows under `ip`, 20 frequent queries and 150 ranges at k = 10. The second changes to the precise lists only if two
+results are that close to two further ones, since one miss is allowed. Each cell has the share of the pairs below 0.89, the lowest, and the lists for a range of 10% / 50%.
+
+| Attempt | Gaussian | `text` |
+| --- | --- | --- |
+| None | 0.67%, 0.8; 18 / 55 | 0.7%, 0.8; 24 / 44 |
+| The precise lists from the first batch | 0, 1.0; 481 / 320 | 0, 1.0; 323 / 324 |
+| Only within one standard error | 0.53%, 0.8; 42 / 80 | 0.37%, 0.8; 24 / 44 |
+| Within two | 0.03%, 0.8; 66 / 128 | 0.1%, 0.8; 40 / 76 |
+
+Neither was kept. The first gives the most frequent requests 6 to 27 times the lists, although over 99% of them reach the target. The second leaves the lowest recall as it is.
+
 An audit now [corrects such a pair](../shortfall-regions.md#traffic-that-repeats-a-few-queries) if it is the traffic's main request. One with 0.8 stayed there when it only checked its answer,
 and reached 1.0 in the stricter region of the next audit.
 

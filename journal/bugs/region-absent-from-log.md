@@ -77,6 +77,9 @@ Each row has the result of such a search over 240 topics at k = 100, on 30,000 r
 Queries without the noise of 85% that their log had are nearer to their best list than the sample, so that score also has a lower inner bound. At k = 1,000, it raised
 100,000 rows of `text` from 0.883 to 0.901, and 60,000 of `rec` from 0.892 to 0.907, for 0.4% more lists of ordinary queries. 3.3% of those `rec` queries, instead of 7.3%, stayed below 0.80; see [the minimum list count](noisy-log-tail.md).
 
+A build without `--queries` has the same limit. With 15 variants of each item, its rows are easier than new queries, and those within the bounds had 0.88 at k = 10,
+where the rows had 0.96. The build has no information about such queries, so only the margins above could cover them.
+
 **Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`,
 `ASparseQueryChecksItsResultsIfTheModelLimitsItsLists`, `test_precise_lists.py`, and the
 expected failures in `test_known_issues_recall.py`.

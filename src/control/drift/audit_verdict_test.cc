@@ -61,6 +61,16 @@ TEST_F(AuditVerdictTest, JudgesTheWrittenRowsAlone) {
   }
 }
 
+// An expected failure. Without a `silent_shortfall`, no answer changes before a rebuild ends.
+TEST_F(AuditVerdictTest, KnownIssueAShortfallAmongWrittenRowsGetsNoRegion) {
+  for (AuditedAnswer& answer : AddAnswers(1000, 0.92)) {
+    answer.written_neighbor_count = 10;
+    answer.written_hit_count = 8;
+  }
+  EXPECT_TRUE(GetViolation().concerns_written_rows);
+  EXPECT_FALSE(GetViolation().silent_shortfall.has_value());
+}
+
 TEST_F(AuditVerdictTest, DetectsASingleQueryNearDeniedIds) {
   AddAnswers(2000, 0.91)[0].is_near_denied_ids = true;
   EXPECT_EQ(GetViolation().description, "none");
