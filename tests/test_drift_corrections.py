@@ -101,7 +101,9 @@ def test_shortfall_that_queries_cannot_estimate_is_corrected_or_refused(
         pairs = zip(results, nearest_ids, strict=True)
         return sum(not result.is_below_target and result.ids[0] != id_ for result, id_ in pairs)
 
-    assert count_silent_misses() > 30
+    # With precise lists, a query detects the variants itself and needs no audit.
+    miss_count = count_silent_misses()
+    assert miss_count > 30 if no_precise_lists else miss_count <= 10
     wait_until(lambda: count_silent_misses() <= 10, timeout=120)
 
 
