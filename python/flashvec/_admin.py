@@ -49,6 +49,8 @@ _REQUEST_TIMEOUT_SECONDS = 15.0
 # Publish answers only when the nodes have loaded the version.
 _PUBLISH_TIMEOUT_SECONDS = 24 * 3600.0
 _RETRY_DELAY_SECONDS = 0.1
+# As in src/rpc/grpc/slow_transfer.h.
+_MIN_BYTES_PER_SECOND = 32e3
 # The limits of one denylist request, and of all requests of StreamDenylistUpdate.
 _MAX_REQUEST_ID_COUNT = 2_000_000
 _MAX_STREAM_BYTES = 77 << 20
@@ -502,6 +504,7 @@ class AdminClient:
         With `is_change`, an error that follows an attempt with an unknown outcome has the code
         UNKNOWN, because that attempt may still take effect.
         """
+        timeout += request.ByteSize() / _MIN_BYTES_PER_SECOND
         deadline = None
         failure_count = 0
         is_outcome_unknown = False

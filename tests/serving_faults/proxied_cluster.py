@@ -47,10 +47,10 @@ class TcpProxy(socketserver.ThreadingTCPServer):
     # Of both directions.
     byte_count = 0
 
-    def __init__(self, target_address):
-        super().__init__(("127.0.0.1", 0), ProxyHandler)
+    def __init__(self, target_address, host="127.0.0.1", port=0):
+        super().__init__((host, port), ProxyHandler)
         self.target = tuple(target_address.split(":"))
-        self.address = f"127.0.0.1:{self.server_address[1]}"
+        self.address = f"{host}:{self.server_address[1]}"
         self.forwarding_event = threading.Event()
         self.forwarding_event.set()
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()

@@ -9,6 +9,7 @@
 
 #include "catalog/records.h"
 #include "flashvec/internal/catalog_sync.grpc.pb.h"
+#include "rpc/grpc/slow_transfer.h"
 #include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/status.h"
@@ -231,12 +232,29 @@ absl::StatusOr<std::string> CatalogSync::ReadDenylist(ObjectStore& store,
   if (stored_bytes.ok()) return stored_bytes;
   pb::GetDenylistRequest request;
   request.set_checksum(ref.checksum());
-  for (const std::shared_ptr<grpc::Channel>& channel : ListLiveChannels()) {
+  pb::GetDenylistResponse response;
+  const auto download = [&](const std::shared_ptr<grpc::Channel>& channel, Duration timeout) {
     grpc::ClientContext context;
-    SetCallTimeout(context, kLeaseDuration);
-    pb::GetDenylistResponse response;
-    if (pb::CatalogSyncService::Stub(channel).GetDenylist(&context, request, &response).ok() &&
-        HashBytes(response.contents()) == ref.checksum()) {
+    SetCallTimeout(context, timeout);
+    return pb::CatalogSyncService::Stub(channel).GetDenylist(&context, request, &response).ok() &&
+           HashBytes(response.contents()) == ref.checksum();
+  };
+  bool has_timed_out = false;
+  for (const std::shared_ptr<grpc::Channel>& channel : ListLiveChannels()) {
+    const TimePoint start_time = Clock::now();
+    if (download(channel, kLeaseDuration)) return std::move(*response.mutable_contents());
+    // The timeout of a ping may end the call first.
+    has_timed_out |= Clock::now() - start_time > kLeaseDuration / 2;
+  }
+  if (!has_timed_out) return stored_bytes;
+  std::vector<std::string> addresses;
+  {
+    const std::lock_guard lock(links_mutex_);
+    for (const auto& [node_id, link] : links_) addresses.push_back(link.address);
+  }
+  for (const std::string& address : addresses) {
+    const auto channel = CreateSlowDownloadChannel(address, security_, Role::kCluster);
+    if (channel.ok() && download(*channel, kLeaseDuration + ComputeMaxTransferTime(ref.size()))) {
       return std::move(*response.mutable_contents());
     }
   }

@@ -13,6 +13,7 @@
 #include "cli/commands/id_arguments.h"
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
+#include "rpc/grpc/slow_transfer.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -51,6 +52,7 @@ absl::StatusOr<CommandResult> RunIndexCall(const GlobalOptions& global, const Re
   Request request = arguments;
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   LeaderCallOptions options;
+  options.request_timeout += ComputeMaxTransferTime(request.ByteSizeLong());
   if (std::is_same_v<Request, v1::PublishRequest>) options.request_timeout = kPublishTimeout;
   ASSIGN_OR_RETURN(const v1::IndexInfo index, SendChange(cluster, kMethod, request, options));
   return CommandResult{.json = ConvertToJson(index), .text = FormatIndex(index)};

@@ -10,6 +10,7 @@
 #include <grpcpp/support/client_interceptor.h>
 
 #include "rpc/grpc/grpc_deadline.h"
+#include "rpc/grpc/slow_transfer.h"
 #include "rpc/tls_material.h"
 #include "util/status_macros.h"
 
@@ -77,17 +78,18 @@ grpc::ChannelArguments CreateArguments() {
 
 // The result does not refer to the arguments.
 absl::StatusOr<std::function<std::shared_ptr<grpc::Channel>()>> CreateChannelFactory(
-    std::string_view address, const Security& security, std::optional<Role> role) {
+    std::string_view address, const Security& security, std::optional<Role> role,
+    const grpc::ChannelArguments& arguments = CreateArguments()) {
   RETURN_IF_ERROR(security.CheckConnectAddress(address));
   return
       [target = absl::StrCat("dns:///", address), credentials = CreateCredentials(security.tls()),
-       token = role ? std::string(security.GetToken(*role)) : ""] {
+       token = role ? std::string(security.GetToken(*role)) : "", arguments] {
         std::vector<std::unique_ptr<experimental::ClientInterceptorFactoryInterface>> interceptors;
         if (!token.empty()) {
           interceptors.push_back(std::make_unique<TokenInterceptorFactory>(token));
         }
-        return experimental::CreateCustomChannelWithInterceptors(
-            target, credentials, CreateArguments(), std::move(interceptors));
+        return experimental::CreateCustomChannelWithInterceptors(target, credentials, arguments,
+                                                                 std::move(interceptors));
       };
 }
 
@@ -97,6 +99,16 @@ absl::StatusOr<std::shared_ptr<grpc::Channel>> CreateGrpcChannel(std::string_vie
                                                                  const Security& security,
                                                                  std::optional<Role> role) {
   ASSIGN_OR_RETURN(const auto create_channel, CreateChannelFactory(address, security, role));
+  return create_channel();
+}
+
+absl::StatusOr<std::shared_ptr<grpc::Channel>> CreateSlowDownloadChannel(std::string_view address,
+                                                                         const Security& security,
+                                                                         Role role) {
+  grpc::ChannelArguments arguments = CreateArguments();
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  ASSIGN_OR_RETURN(const auto create_channel,
+                   CreateChannelFactory(address, security, role, arguments));
   return create_channel();
 }
 
