@@ -16,7 +16,9 @@ import pytest
 
 import flashvec
 from flashvec.v1.row_service_pb2 import GetRequest
+from harness import wait_until
 from harness.exports import build_export
+from test_monitoring import scrape_metrics
 
 ROW_COUNT = 8000
 TAGS = [f"{index:040d}" for index in range(ROW_COUNT // 100 + 100)]
@@ -214,3 +216,27 @@ def test_get_of_the_largest_lists_fits_the_responses_of_a_shard(cluster):
     for node_name in ("node0", "node1"):
         rows = cluster.connect(node_name).get("lists", ids, timeout=60)
         assert all(list(row_tags) == tags for row_tags in rows.attributes["tags5"])
+
+
+def test_node_keeps_no_buffers_of_large_requests(start_cluster):
+    cluster = start_cluster(nodes=1, settings={"node.queries_per_recall_audit": 0})
+    vectors = draw_vectors(20_000)
+    build_export(cluster, "items", np.arange(len(vectors)), vectors, k_range="10000:10000")
+
+    async def send_requests(count, cancellation_delay):
+        async with flashvec.AsyncClient.from_config(cluster.config_path) as client:
+            options = {"k_per_vector": 10_000, "timeout": 120}
+            calls = [client.search("items", vectors[:32], 10_000, **options) for _ in range(count)]
+            tasks = list(map(asyncio.create_task, calls))
+            await asyncio.wait(tasks, timeout=cancellation_delay)
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
+    def get_heap_mb():
+        return scrape_metrics(cluster, "node0")["flashvec_heap_allocated_bytes"] / 2**20
+
+    asyncio.run(send_requests(1, None))
+    initial_mb = get_heap_mb()
+    asyncio.run(send_requests(16, 1))
+    wait_until(lambda: get_heap_mb() < initial_mb + 30)

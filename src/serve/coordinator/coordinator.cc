@@ -43,6 +43,13 @@ bool NeedsSingleSearch(const RequestPlan& plan, const Query& query) {
          (plan.is_partial() || query.full_groups.row_count() > 0);
 }
 
+// The plan of such a request is not pooled, because it would keep up to hundreds of MB.
+bool NeedsLargeBuffers(const v1::SearchRequest& request) {
+  constexpr size_t kMaxPooledResultCount = 50'000;
+  const size_t depth = request.k_per_vector() + request.exclude_ids_size();
+  return request.k() + GetVectorCount(request) * depth > kMaxPooledResultCount;
+}
+
 absl::Status StartNextRound(const RequestPlan& plan, Query& query) {
   query.needs_next_round = true;
   if (NeedsSingleSearch(plan, query)) {
@@ -177,7 +184,10 @@ Task<absl::Status> Coordinator::ExecutePlan(Query& query, bool may_forward) {
   query.timer.EndPhase(v1::SEARCH_PHASE_QUEUE);
 
   const VersionData& version = query.pinned.data();
-  const auto plan = plans_.AcquireObject();
+  auto plan = plans_.AcquireObject();
+  const absl::Cleanup discard_large_plan = [&plan, is_large = NeedsLargeBuffers(query.request)] {
+    if (is_large) delete plan.release();
+  };
   const auto start_plan = [&] { plan->Start(version.GetRoutingData(), CreateRequestSpec(query)); };
   CO_RETURN_IF_ERROR(co_await offloader().RunComputation(start_plan, query.priority, query.deadline,
                                                          EstimateStartTime(query.request)));

@@ -77,6 +77,11 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
   };
   const Codec& codec = scope.data().codec();
   absl::InlinedVector<ObjectPool<TaskScanner>::Lease, 1> scanners;
+  // A scan that fails or is cancelled would otherwise leave its entries in the pool.
+  size_t released_count = 0;
+  const absl::Cleanup release_entries = [&] {
+    while (released_count < scanners.size()) scanners[released_count++]->ReleaseEntries();
+  };
   int64_t list_count = 0;
   for (TimeSlice slice(context_.admission, scope.priority, scope.deadline);
        const ShardTask* task : tasks) {
@@ -152,7 +157,7 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     } else {
       select_results(task);
     }
-    scanners[i]->ReleaseEntries();
+    scanners[released_count++]->ReleaseEntries();
     CO_RETURN_IF_ERROR(scope.CheckTupleBytes(tuple_bytes += task.tuples.bytes.size()));
     context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   }
