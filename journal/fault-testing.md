@@ -425,3 +425,15 @@ failed, with **one `deadline` violation** in about 600,000 searches: a plain gRP
 The unchanged test ran three times at ba9c2796, in 23 namespaces on 24 cores of a VM whose host took up to 19% of a round's CPU time. **Two runs passed.** No answer was wrong, and none of the
 139,013 queries in rounds that must stay available failed. In the third run, one plain gRPC call of each client, both to node5, ended with gRPC's own `DEADLINE_EXCEEDED` 0.25 and 0.12 s late,
 where 0.1 s is allowed. The two processes got them within 40 ms of each other. That suggests a stall of the machine, but the cause was not traced.
+
+Such a call runs no code of flashvec: the client's gRPC library ends it from its own threads. A program without a node repeated the case with the test's
+channel options, 16 calling threads and a plain gRPC server, half of whose ports lost all packets for 3 to 25 s at a time:
+
+| Client | Timeouts | Latest, ms | Stalls that the test's recorder would subtract |
+| --- | --- | --- | --- |
+| Three cores at high priority | 1,216 | 5 | Not measured; no core stalled for 30 ms |
+| Lowest priority, load average near 100 | 5,920 | 51 | 19 |
+| Only gRPC's `event_engine` threads wait for a busy core | 561 | 65 | 0 |
+
+So neither the lost packets nor the channel options delayed a timeout. The last row shows that a stall of gRPC's threads does, and that the recorder, which
+watches one Python thread, cannot see it. A host that takes one virtual CPU away would do that, but this remains an inference: no run reproduced 0.1 s.

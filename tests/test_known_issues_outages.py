@@ -1,5 +1,6 @@
 """Open bugs that fail queries during an outage; see the README."""
 
+import contextlib
 import time
 
 import numpy as np
@@ -78,3 +79,28 @@ def test_nodes_serve_after_all_have_moved_at_once_while_etcd_is_full(start_clust
     # A node waits 3 s for all members before a quorum suffices.
     time.sleep(5)
     search_all(cluster.connect("node0"), timeout=10)
+
+
+@pytest.mark.xfail(
+    reason="other nodes load the upserts only once the lease of the shard's node has expired",
+    raises=AssertionError,
+    strict=True,
+)
+def test_lost_shard_of_an_index_with_many_upserts_never_fails_other_queries(start_cluster):
+    settings = {"controller.auto_compaction": False, "node.lease_ttl_s": 600}
+    cluster = start_cluster(nodes=3, workers=1, replicas=1, settings=settings)
+    built_count, upserted_count = 20_000, 17_000
+    vectors = draw_mixture(built_count + upserted_count, 16)
+    options = {"shards": 3, "shard_overlap": 1, "k_range": "10:10", "max_excluded_ids": 0}
+    build_export(cluster, "items", np.arange(built_count), vectors[:built_count], **options)
+    for ids in np.split(np.arange(built_count, len(vectors)), 2):
+        cluster.connect().upsert("items", ids, vectors[ids], timeout=60)
+    lost_shard, intact_shard, _ = cluster.get_versions_by_state("items")["serving"]["shards"]
+    client = cluster.connect(intact_shard["assigned_nodes"][0])
+    client.search("items", vectors[0], 10, min_revision=2, timeout=60)
+    cluster.kill(lost_shard["assigned_nodes"][0])
+    answers = []
+    for query in vectors[:16]:
+        with contextlib.suppress(flashvec.UnavailableError):
+            answers.append(client.search("items", query, 10, timeout=60))
+    assert answers

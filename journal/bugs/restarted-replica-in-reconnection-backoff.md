@@ -17,7 +17,8 @@ connection ends the silence. `fails_fast` still applies to paused and unreachabl
 connection to each, and a channel that gets calls tries up to 100 connections per second instead of 4.
 
 **Remaining.** After packet loss rather than refusals, a query whose timeout is shorter than the silence of all replicas still fails until the
-scheduled attempt succeeds.
+scheduled attempt succeeds. `KnownIssueACallAfterPacketLossWaitsForThePendingConnectionAttempt` shows a wait of 1 s for the kernel's second SYN. More frequent
+attempts would only shorten that. To end it, each failing query would have to open a connection to every replica.
 
 **Tests.** `TransportTest.CallDuringTheBackoffReachesARestartedServer` and `RefusedConnectionEndsTheSilence` fail without the fix.
 `CallStartsNoConnectionAttemptWithinTheMinimumDelay` checks the rate limit. In alternating batches, the ring test failed in 10 of 24 runs without the

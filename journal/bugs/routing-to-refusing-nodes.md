@@ -22,7 +22,7 @@ half of its timeout longer.
 
 **What remains.** In one partition of 9 minutes for each build, two such clients failed 362 of about 13,600 sharded queries before
 the second fix and 11 after it. The cause of those is unknown, and no test shows them. With an empty budget, the refusal is still returned at once
-if no other node is healthy at that moment.
+if no other node is healthy at that moment, as `KnownIssueAnEmptyBudgetPreventsTheFailoverToANodeThatHasJustRefused` shows.
 
 **Test.** `DispatcherTest.AnswersAtAnyCallRateWhileNodesReplyUnavailable`,
 `DispatcherTest.AnswersABurstOfRefusalsThatExceedsTheRetryBudget`,

@@ -198,6 +198,22 @@ TEST_F(DispatcherTest, FailsOverFromANodeThatAnswersOnlyOtherRequests) {
   }
 }
 
+// The last call should be answered by node 1; see README.md.
+TEST_F(DispatcherTest, KnownIssueAnEmptyBudgetPreventsTheFailoverToANodeThatHasJustRefused) {
+  const CallOptions options{
+      .replicas = kFirstNode, .fallback_nodes = kTwoNodes, .waits_for_failover = true};
+  nodes_[0].reply = absl::UnavailableError("no replica of shard 1 answered");
+  std::vector<Task<>> calls(1000);
+  for (Task<>& call : calls) call = StartCall(options, milliseconds(200));
+  simulator_.RunFor(milliseconds(250));
+  ASSERT_EQ(answer_count_, calls.size());
+  nodes_[1].reply = absl::UnavailableError("no replica of shard 2 answered");
+  Call({.replicas = kTwoNodes.last(1)}, milliseconds(200));
+  nodes_[1].reply = "";
+  EXPECT_THAT(Call(options, milliseconds(200)).status,
+              IsError(StatusCode::kUnavailable, "no replica of shard 1"));
+}
+
 TEST_F(DispatcherTest, IntermittentRefusalsOfAllNodesAddAtMostATenthToTheLoad) {
   for (const StatusCode code : {StatusCode::kUnavailable, StatusCode::kResourceExhausted}) {
     const auto count_requests = [&] {

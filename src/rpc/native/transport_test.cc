@@ -270,6 +270,22 @@ TEST_F(TransportTest, RefusedConnectionEndsTheSilence) {
   EXPECT_EQ(channel->GetSilenceDuration(Clock::now() + std::chrono::hours(1)), Duration::zero());
 }
 
+// The call should start a new attempt instead of waiting for a retransmission; see README.md.
+TEST_F(TransportTest, KnownIssueACallAfterPacketLossWaitsForThePendingConnectionAttempt) {
+  // The kernel drops the SYN packets of a listener whose accept queue is full.
+  asio::ip::tcp::acceptor acceptor(server_context_,
+                                   {asio::ip::address_v4::loopback(), port_.port()});
+  acceptor.listen(0);
+  const asio::ip::tcp::socket queued_socket = SendRawBytes("");
+  const TimePoint retransmission_time = Clock::now() + std::chrono::seconds(1);
+  const auto channel = Connect();
+  std::this_thread::sleep_for(2 * channel_options_.min_reconnect_delay);
+  acceptor.close();
+  StartServer();
+  EXPECT_OK(Call(*channel, kEcho));
+  EXPECT_GE(Clock::now(), retransmission_time - milliseconds(50));
+}
+
 TEST_F(TransportTest, CallbackMayDestroyTheChannel) {
   StartServer();
   auto channel = Connect();

@@ -33,6 +33,14 @@ class MountRecordTest : public ::testing::Test {
   const std::vector<fs::path> paths_ = {root_ / "a/lists", root_ / "b/flashvec/lists"};
 };
 
+// The drives should be refused; see README.md.
+TEST_F(MountRecordTest, KnownIssueCreatesFilesOnTheParentIfNoDriveIsMountedOrDeclared) {
+  for (const size_t drive : {0, 1}) {
+    EXPECT_OK(CreateDriveFile(drive));
+    EXPECT_TRUE(fs::exists(paths_[drive]));
+  }
+}
+
 TEST_F(MountRecordTest, RefusesAnUnmountedEntryOfFstab) {
   std::ofstream(root_ / "fstab") << "LABEL=b " << root_.string() << "/b/ ext4 nofail 0 0\n";
   ExpectOnlySecondDriveIsRefused();
