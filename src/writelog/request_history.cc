@@ -85,7 +85,8 @@ absl::StatusOr<uint64_t> RequestHistory::LoadEntries(const StoredLog& log, uint6
     gap_revision = segment.message.is_gap() ? segment.end.revision : 0;
     term = std::max(term, segment.message.term());
     const pb::RequestEntries& requests = segment.message.requests();
-    forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, requests.forgotten_unix_seconds());
+    // The newest value covers the earlier ones, and may have corrected them.
+    if (forgotten_unix_seconds_ == 0) forgotten_unix_seconds_ = requests.forgotten_unix_seconds();
     later_id_unix_seconds = requests.max_id_unix_seconds();
     max_id_unix_seconds_ = std::max(max_id_unix_seconds_, later_id_unix_seconds);
     for (int i = requests.revisions_size() - 1; i >= 0; --i) {
@@ -149,9 +150,20 @@ void RequestHistory::EraseExpiredEntries(int64_t unix_seconds, uint64_t replaced
     forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, skipped_unix_seconds_);
     skipped_revisions_.clear();
   }
-  while (!entries_.empty() && IsExpired(entries_.front(), entries_.size() - 1, unix_seconds)) {
+  // Times in the future are those of a clock that has since been corrected.
+  if (forgotten_unix_seconds_ > unix_seconds) {
+    forgotten_unix_seconds_ = unix_seconds - kRequestIdRetention.count();
+  }
+  while (!entries_.empty()) {
     const RequestEntry& oldest = entries_.front();
-    forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, oldest.unix_seconds);
+    // An entry with such a time expires with a later one.
+    auto dated = entries_.begin();
+    for (ptrdiff_t index = 1; dated->unix_seconds > unix_seconds && index < std::ssize(entries_);
+         index *= 2) {
+      dated = entries_.begin() + index;
+    }
+    if (!IsExpired(*dated, entries_.end() - dated - 1, unix_seconds)) break;
+    forgotten_unix_seconds_ = std::max(forgotten_unix_seconds_, dated->unix_seconds);
     if (entries_by_id_.at(oldest.id_hash) == &oldest) entries_by_id_.erase(oldest.id_hash);
     entries_.pop_front();
   }

@@ -89,6 +89,45 @@ TEST_F(RequestHistoryTest, RefusesAGeneratedIdThatItMayHaveForgotten) {
   expect_refusal(third_writer);
 }
 
+TEST_F(RequestHistoryTest, AClockThatWasAheadRefusesNoIdAfterItsCorrection) {
+  const int64_t correct_unix_seconds = std::exchange(unix_seconds_, unix_seconds_ + 8 * 3600);
+  const int64_t wrong_unix_seconds = unix_seconds_;
+  LogWriter writer = CreateWriter();
+  AppendIdsUntil(writer, kMinRequestHistorySize + 1);
+  unix_seconds_ += kRequestIdRetention.count() + 1;
+  AppendIdsUntil(writer, last_id_ + 1);
+  unix_seconds_ = correct_unix_seconds;
+  ASSERT_OK(AppendId(writer, ++last_id_, unix_seconds_));
+  for (const int64_t unix_seconds : {correct_unix_seconds, wrong_unix_seconds + 1}) {
+    unix_seconds_ = unix_seconds;
+    LogWriter next_writer = CreateWriter();
+    EXPECT_OK(AppendId(next_writer, ++last_id_, unix_seconds_));
+  }
+}
+
+TEST_F(RequestHistoryTest, AnEntryWithAFutureTimeExpiresWithTheLaterOnes) {
+  RequestHistory history;
+  history.AddEntry({.revision = 1, .id_hash = 1, .unix_seconds = unix_seconds_ + 8 * 3600});
+  for (uint64_t id = 2; id < kMinRequestHistorySize + 10; ++id) {
+    history.AddEntry({.revision = id, .id_hash = id, .unix_seconds = unix_seconds_});
+  }
+  history.EraseExpiredEntries(unix_seconds_ + kRequestIdRetention.count());
+  EXPECT_NE(history.FindEntry(1), nullptr);
+  history.EraseExpiredEntries(unix_seconds_ + kRequestIdRetention.count() + 1);
+  EXPECT_EQ(history.FindEntry(9), nullptr);
+  EXPECT_NE(history.FindEntry(10), nullptr);
+}
+
+// An expected failure; see the README. The repetition should return revision 1.
+TEST_F(RequestHistoryTest, KnownIssueAClockThatWasBehindForgetsIdsEarly) {
+  const int64_t correct_unix_seconds = std::exchange(unix_seconds_, unix_seconds_ - 3600);
+  LogWriter writer = CreateWriter();
+  AppendIdsUntil(writer, kMinRequestHistorySize + 1);
+  unix_seconds_ = correct_unix_seconds;
+  LogWriter next_writer = CreateWriter();
+  EXPECT_EQ(AppendId(next_writer, 1).value(), last_id_ + 1);
+}
+
 TEST_F(RequestHistoryTest, AcceptsAnOldIdWhileNothingIsForgotten) {
   LogWriter writer = CreateWriter();
   AppendIdsUntil(writer, 1);
