@@ -285,6 +285,27 @@ TEST(CatalogSimulationTest, AfterAPowerFailureAMajorityServesAndChangesNeedOneMo
   }
 }
 
+TEST(CatalogSimulationTest, TwoOfThreeNodesServeAfterAPowerFailureDuringAChangeOfTheMembers) {
+  for (const bool is_eviction : {true, false}) {
+    SCOPED_TRACE(is_eviction ? "eviction" : "addition");
+    CatalogSimulation simulation(3, 0);
+    simulation.Crash("n2");
+    if (!is_eviction) {
+      simulation.Run(seconds(30));
+      simulation.StartProcess("n2");
+    }
+    for (int step = 0; !IsChangingMembers(*simulation.etcd().cluster); ++step) {
+      ASSERT_LT(step, 6000);
+      simulation.Run(std::chrono::milliseconds(10));
+    }
+    for (const char* name : {"c0", "c1", "n0", "n1", "n2"}) simulation.Crash(name);
+    for (const char* name : {"n0", "n2"}) simulation.Reboot(name);
+    simulation.Run(seconds(30));
+    EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n0", "n2"));
+    EXPECT_OK(simulation.violation());
+  }
+}
+
 TEST(CatalogSimulationTest, ARebootedNodeHasAFullVoteOnceItIsFenced) {
   CatalogSimulation simulation(3, 0);
   simulation.Reboot("n0");

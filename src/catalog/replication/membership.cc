@@ -19,6 +19,8 @@ constexpr int kMinCloneTolerantMemberCount = 3;
 
 int GetQuorumSize(Quorum quorum, int member_count) {
   if (quorum == Quorum::kSingle) return 1;
+  // A majority stands in for a read quorum with an ignored vote, and two members ignore none.
+  if (quorum == Quorum::kMajority && member_count < kMinCloneTolerantMemberCount) return 1;
   return quorum == Quorum::kRead ? (member_count + 1) / 2 : member_count / 2 + 1;
 }
 
