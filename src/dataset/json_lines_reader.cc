@@ -88,6 +88,10 @@ absl::StatusOr<std::string> DecodeAttributeKey(simdjson::dom::object object,
   for (const simdjson::dom::element element : array) {
     ASSIGN_OR_RETURN(elements.emplace_back(), DecodeScalarKey(element));
   }
+  // HTTP returns an integer that is not a safe one as a string, also beside numbers.
+  if (ContainsNumbers(value)) {
+    for (std::string& key : elements) key = ConvertKey(key, KeyType::kInteger).value_or(key);
+  }
   return MakeListKey(elements);
 }
 

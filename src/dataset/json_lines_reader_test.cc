@@ -73,6 +73,20 @@ TEST_F(JsonLinesReaderTest, ReadsAnAttributeExactlyOrRefusesIt) {
   }
 }
 
+TEST_F(JsonLinesReaderTest, ReadsAnIntegerListInTheFormOfHttp) {
+  const auto read_list = [&](std::string_view text) {
+    return ReadBytes("a.json", absl::StrCat(R"({"v": [1], "sellers": )", text, "}"),
+                     {.attribute_columns = {"sellers"}});
+  };
+  ASSERT_OK_AND_ASSIGN(const VectorBatch batch, read_list(R"(["-9007199254740993", 1])"));
+  EXPECT_EQ(batch.attribute_tuples, read_list("[-9007199254740993, 1]").value().attribute_tuples);
+  EXPECT_NE(read_list(R"(["9007199254740993"])").value().attribute_tuples,
+            read_list("[9007199254740993]").value().attribute_tuples);
+  for (const char* text : {R"([1, "2"])", R"([1, "Infinity"])", "[1, null]", "[1, 1.5]"}) {
+    EXPECT_THAT(read_list(text), IsInvalid("only strings or only integers")) << text;
+  }
+}
+
 TEST_F(JsonLinesReaderTest, RefusesToGuessTheEmbeddingField) {
   for (const char* text :
        {R"({"embedding": null, "bbox": [1, 2]})", R"({"embedding": "[1, 2, 3]", "bbox": [1, 2]})",
