@@ -137,7 +137,41 @@ def test_upsert_refuses_files_of_another_kind_or_model_or_with_other_attributes(
     cluster.build("parts", path, model_tag="v2", attribute_columns="price", **OPTIONS)
     assert "two models" in upsert_with_second_file(embedding_v2=list(VECTORS), price=IDS)
     assert "different attributes" in upsert_with_second_file(embedding=list(VECTORS))
-    assert "--input is empty" in cluster.run_failing("upsert", "parts", "--input", "")
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "jsonl"])
+def test_write_takes_no_value_from_a_contradicted_directory(cluster, tmp_path, suffix):
+    index = f"contradicted-{suffix}"
+    columns = {"id": IDS, "embedding": list(VECTORS), "country": ["fr"] * len(IDS), "shop": IDS}
+    path = write_table(tmp_path / "items.parquet", **columns)
+    cluster.build(index, path, attribute_columns="country,shop", **OPTIONS)
+    parts = {"all/a": "us", "all/b": None, "de/a": "de", "de/b": None}
+    for row, (name, country) in enumerate(parts.items()):
+        attributes = {"shop": [9]} | ({"country": [country]} if country else {})
+        path = f"country={name}.{suffix}"
+        write_table(tmp_path / "updates" / path, id=[row], **attributes)
+        write_table(tmp_path / "upserts" / path, id=[row], embedding=[VECTORS[row]], **attributes)
+    cluster.run("upsert", index, input=tmp_path / "upserts")
+    attributes = read_rows(cluster, index, IDS[:4]).attributes
+    assert attributes["country"].tolist() == ["us", None, "de", "de"]
+    assert attributes["shop"].tolist() == [9] * 4
+    assert "different attributes" in cluster.run_failing(
+        "update", index, input=tmp_path / "updates"
+    )
+
+
+def test_upsert_with_row_indices_refuses_a_file_that_is_selected_twice(cluster, tmp_path):
+    path = write_table(tmp_path / "items.parquet", embedding=list(VECTORS))
+    cluster.build("twice", path, **OPTIONS)
+    errors = cluster.run_failing("upsert", "twice", input=[path, tmp_path], row_index_ids=True)
+    assert "items.parquet twice" in errors
+
+
+def test_upsert_refuses_the_id_column_that_a_build_with_an_id_file_ignored(cluster, tmp_path):
+    path = write_table(tmp_path / "items.parquet", id=IDS[::-1], embedding=list(VECTORS))
+    np.save(tmp_path / "ids.npy", IDS)
+    cluster.build("id-file", path, ids=tmp_path / "ids.npy", **OPTIONS)
+    assert "may hold another key" in cluster.run_failing("upsert", "id-file", input=path)
 
 
 def test_upsert_is_not_continued_for_another_model(cluster, tmp_path):

@@ -37,21 +37,30 @@ absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print
 }
 
 // CLI11 would read an integer with a leading zero as octal.
-void ParseIntegersAsDecimal(CLI::App& command) {
-  const auto strip_leading_zeros = [](std::string text) {
-    if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)) {
-      text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
-    }
-    return text;
-  };
+std::string StripLeadingZeros(std::string text) {
+  if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)) {
+    text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+  }
+  return text;
+}
+
+// An unset shell variable must neither select the working directory nor omit the option.
+std::string CheckPathIsNotEmpty(const std::string& path) {
+  return path.empty() ? "the path is empty" : "";
+}
+
+// Adds the rules that follow from the type name of an option, also in all subcommands.
+void AddTypeRules(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     const std::string type_name = option->get_type_name();
-    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) {
-      option->transform(strip_leading_zeros);
+    const auto has_type = [&](std::string_view prefix) { return type_name.starts_with(prefix); };
+    if (has_type("INT") || has_type("UINT")) option->transform(StripLeadingZeros);
+    if (has_type("PATH") || has_type("FILE") || has_type("DIR") || has_type("GLOB")) {
+      option->check(CheckPathIsNotEmpty);
     }
   }
   for (CLI::App* subcommand : command.get_subcommands([](CLI::App*) { return true; })) {
-    ParseIntegersAsDecimal(*subcommand);
+    AddTypeRules(*subcommand);
   }
 }
 
@@ -92,7 +101,7 @@ CLI::App& CommandLine::AddSubcommand(CLI::App& parent, std::string name, std::st
 }
 
 int CommandLine::Run(int argc, const char* const* argv) {
-  ParseIntegersAsDecimal(root_);
+  AddTypeRules(root_);
   try {
     root_.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

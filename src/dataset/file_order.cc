@@ -1,9 +1,13 @@
 #include "dataset/file_order.h"
 
 #include <algorithm>
+#include <map>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+
+#include "dataset/input_file.h"
 
 namespace flashvec {
 namespace {
@@ -72,6 +76,18 @@ absl::Status CheckFileOrderIsUnambiguous(std::span<const std::string> paths) {
         path, next_path));
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckRowPositions(std::span<const std::string> paths, bool has_file_order) {
+  std::map<std::string, std::string> path_by_identity;
+  for (const std::string& path : paths) {
+    const auto [entry, is_new] = path_by_identity.emplace(GetFileIdentity(path), path);
+    if (is_new) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat("--input selects ", path, " twice",
+                     entry->second == path ? "" : ", also as " + entry->second));
+  }
+  return has_file_order ? absl::OkStatus() : CheckFileOrderIsUnambiguous(paths);
 }
 
 }  // namespace flashvec

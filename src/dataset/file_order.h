@@ -16,4 +16,8 @@ std::string MakeNumericSortKey(std::string_view path);
 // sorted as text, here or by a shell. The ids may have been written in either order.
 absl::Status CheckFileOrderIsUnambiguous(std::span<const std::string> paths);
 
+// For an input whose ids depend on the positions of its rows. Refuses a file that `paths` name
+// twice, and unless the command `has_file_order`, an ambiguous order.
+absl::Status CheckRowPositions(std::span<const std::string> paths, bool has_file_order);
+
 }  // namespace flashvec

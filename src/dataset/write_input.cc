@@ -17,6 +17,7 @@
 #include "dataset/id_reader.h"
 #include "dataset/input_listing.h"
 #include "dataset/pandas_index.h"
+#include "dataset/partition_directories.h"
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/key_conversion.h"
 #include "rpc/write_limits.h"
@@ -211,6 +212,9 @@ absl::StatusOr<WriteInput> WriteInput::Open(WriteInputOptions options) {
   WriteInput input(std::move(options));
   for (const InputFile& file : input.options_.files) RETURN_IF_ERROR(input.AddFile(file));
   if (input.files_.empty()) input.options_.dimension = 0;
+  for (const auto& attribute : input.options_.attributes) {
+    RETURN_IF_ERROR(input.IgnoreContradictedDirectories(attribute.name));
+  }
 
   Names used_names;
   for (const File& file : input.files_) {
@@ -290,6 +294,45 @@ absl::Status WriteInput::AddFile(const InputFile& input) {
   }
   row_count_ += file.ranges.back().first_row + file.ranges.back().row_count;
   files_.push_back(std::move(file));
+  return absl::OkStatus();
+}
+
+absl::Status WriteInput::IgnoreContradictedDirectories(const std::string& name) {
+  if (files_.empty()) return absl::OkStatus();
+  const auto find_column = [&](const File& file) -> size_t {
+    const Names& columns = file.reader_options.attribute_columns;
+    return std::ranges::find(columns, name) - columns.begin();
+  };
+  std::vector<PartitionedFile> files;
+  for (const File& file : files_) {
+    const uint64_t mask = file.ranges[0].stored_attribute_mask;
+    files.push_back({file.input.path, (mask >> find_column(file) & 1) != 0});
+  }
+  const auto compare_files = [&](std::span<const size_t> indices,
+                                 DirectoryComparison& comparison) -> absl::Status {
+    for (const size_t index : indices) {
+      if (comparison.has_same_value()) break;
+      const File& file = files_[index];
+      ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file.input, file.reader_options));
+      for (const RowRange& range : file.ranges) {
+        RETURN_IF_ERROR(comparison.CompareRows(*reader, range, find_column(file)));
+      }
+    }
+    return absl::OkStatus();
+  };
+  ASSIGN_OR_RETURN(
+      const std::vector<size_t> indices,
+      ListFilesInContradictedDirectories(files, name, files_[0].reader_options, compare_files));
+  for (const size_t index : indices) {
+    File& file = files_[index];
+    // The bits of the later columns move down by one.
+    const uint32_t earlier_bits = (1U << find_column(file)) - 1;
+    for (RowRange& range : file.ranges) {
+      uint32_t& mask = range.stored_attribute_mask;
+      mask = (mask & earlier_bits) | (mask >> 1 & ~earlier_bits);
+    }
+    std::erase(file.reader_options.attribute_columns, name);
+  }
   return absl::OkStatus();
 }
 

@@ -81,6 +81,8 @@ class WriteInput {
   explicit WriteInput(WriteInputOptions options) : options_(std::move(options)) {}
 
   absl::Status AddFile(const InputFile& input);
+  // Removes the attribute `name` from the files whose directory is no partition for it.
+  absl::Status IgnoreContradictedDirectories(const std::string& name);
   absl::StatusOr<VectorBatch> ReadNextRange();
   absl::Status LoadNextRange();
   // The most bytes that a row with the attributes `tuple` adds to a v1.WriteRequest.

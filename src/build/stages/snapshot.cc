@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 #include <numeric>
 #include <set>
 #include <tuple>
@@ -260,22 +259,6 @@ absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
   return absl::OkStatus();
 }
 
-// For an input whose ids depend on the positions of its rows.
-absl::Status CheckRowPositions(const pb::Snapshot& snapshot, v1::FileOrder file_order) {
-  std::vector<std::string> uris;
-  std::map<std::string, std::string> uri_by_identity;
-  for (const pb::SnapshotFile& file : snapshot.files()) {
-    uris.push_back(file.file().uri());
-    const auto [entry, is_new] = uri_by_identity.emplace(GetFileIdentity(uris.back()), uris.back());
-    if (is_new) continue;
-    return absl::InvalidArgumentError(
-        absl::StrCat("--input selects ", uris.back(), " twice",
-                     entry->second == uris.back() ? "" : ", also as " + entry->second));
-  }
-  return file_order == v1::FILE_ORDER_UNSPECIFIED ? CheckFileOrderIsUnambiguous(uris)
-                                                  : absl::OkStatus();
-}
-
 absl::Status PinIdFile(const std::string& uri, ObjectStore& store, pb::Snapshot& snapshot) {
   ASSIGN_OR_RETURN(*snapshot.mutable_ids_file(), PinFile(uri, store));
   ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
@@ -412,9 +395,10 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
       *snapshot.add_empty_files() = file.file.file();
     } else {
       if (schema.embedding_column.empty()) schema = file.schema;
-      if (!preferred_embedding_column)
+      if (!preferred_embedding_column) {
         RETURN_IF_ERROR(CheckSameKindOfEmbedding(
             file.file.file().uri(), file.schema.embedding_column, schema.embedding_column));
+      }
       RETURN_IF_ERROR(CheckInheritedAttributes(spec, file));
       RETURN_IF_ERROR(add_advice(AppendFile(std::move(file), snapshot)));
     }
@@ -425,7 +409,11 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
                                     spec.id_column(), "', so the ids are ",
                                     snapshot.has_ids() ? "the column 'id'" : "row indices"));
   }
-  if (!snapshot.has_ids()) RETURN_IF_ERROR(CheckRowPositions(snapshot, options.file_order()));
+  if (!snapshot.has_ids()) {
+    std::vector<std::string> paths;
+    for (const pb::SnapshotFile& file : snapshot.files()) paths.push_back(file.file().uri());
+    RETURN_IF_ERROR(CheckRowPositions(paths, options.file_order() != v1::FILE_ORDER_UNSPECIFIED));
+  }
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
   RETURN_IF_ERROR(
       IgnoreContradictedDirectories(store, spec.worker_memory_bytes(), snapshot, warnings));

@@ -202,13 +202,15 @@ void AddMultiMachineOptions(CLI::App& command, BenchOptions& options) {
       "--start-time",
       [&options](int64_t seconds) { options.start_time = absl::FromUnixSeconds(seconds); },
       "Start sending at this Unix time, in seconds");
-  command.add_option("--save-run", options.run_file, "Write the measurements for bench-merge");
+  command.add_option("--save-run", options.run_file, "Write the measurements for bench-merge")
+      ->type_name("FILE");
 }
 
 void AddScoringOptions(CLI::App& command, BenchOptions& options) {
   command
       .add_option("--groundtruth", options.ground_truth_file,
                   "Exact neighbors of the first queries (default: search the stored vectors)")
+      ->type_name("FILE")
       ->excludes("--exclude-ids", "--vectors-per-query", "--k-per-vector", "--group-by");
   command.add_option("--recall-queries", options.scored_query_count,
                      "Score only this many first queries; 0 disables scoring (default: all of "
@@ -220,9 +222,11 @@ void AddReportOptions(CLI::App& command, ReportOptions& options) {
                     "Service level: the mean latency");
   AddDurationOption(command, "--slo-tail-ms", options.service_level.tail_latency,
                     "Service level: the time within which 99.9% of requests are answered");
-  command.add_option("--timeline", options.timeline_file, "Write a CSV row per interval");
+  command.add_option("--timeline", options.timeline_file, "Write a CSV row per interval")
+      ->type_name("FILE");
   AddDurationOption(command, "--timeline-interval-ms", options.timeline_interval, "", 1);
-  command.add_option("--request-log", options.request_log_file, "Write a CSV row per request");
+  command.add_option("--request-log", options.request_log_file, "Write a CSV row per request")
+      ->type_name("FILE");
 }
 
 }  // namespace
@@ -241,6 +245,7 @@ void AddBenchCommands(CommandLine& command_line) {
   auto [merge_command, merge_arguments] = command_line.AddCommand(
       "bench-merge", "Report on the simultaneous runs of several load generators", RunBenchMerge);
   merge_command.add_option("FILE", merge_arguments.run_files, "Outputs of bench --save-run")
+      ->type_name("FILE")
       ->required()
       ->default_str("");
   AddReportOptions(merge_command, merge_arguments.report);

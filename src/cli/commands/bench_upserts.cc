@@ -42,6 +42,7 @@ void AddUpsertOptions(CLI::App& command, UpsertArguments& arguments) {
       command
           .add_option("--upserts", arguments.input.inputs,
                       "Rows to upsert beside the queries; they stay in the index")
+          ->type_name("PATH")
           ->default_str("")
           ->allow_extra_args(false)
           ->needs(rate)
@@ -54,6 +55,7 @@ void AddUpsertOptions(CLI::App& command, UpsertArguments& arguments) {
             arguments.operation = WriteOperation::kUpdate;
           },
           "Instead of --upserts: ids with the attribute columns to set")
+      ->type_name("PATH")
       ->allow_extra_args(false)
       ->needs(rate)
       ->excludes(upserts)
@@ -66,6 +68,7 @@ void AddUpsertOptions(CLI::App& command, UpsertArguments& arguments) {
   CLI::Option* ids = command
                          .add_option("--upsert-ids", arguments.input.ids_file,
                                      "One id per row of --upserts, as .u64bin or .npy")
+                         ->type_name("FILE")
                          ->needs(upserts);
   command
       .add_option(

@@ -194,14 +194,19 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
   v1::StartBuildRequest& request = arguments.request;
   command.add_option("INDEX", *request.mutable_index())->required();
   command.add_option("--input", arguments.inputs, "Files, directories, globs or s3:// URIs")
+      ->type_name("PATH")
       ->required()
       ->default_str("");
   command.add_option("--metric", arguments.metric,
                      "l2, ip or cosine; required for the first version of a model tag");
-  command.add_option("--ids", *request.mutable_ids_file(),
-                     "One id per row, as .u64bin or .npy (default: the id column or row index)");
-  command.add_option("--queries", *request.mutable_queries_file(),
-                     "A sample of the query log, on which recall is calibrated and checked");
+  command
+      .add_option("--ids", *request.mutable_ids_file(),
+                  "One id per row, as .u64bin or .npy (default: the id column or row index)")
+      ->type_name("FILE");
+  command
+      .add_option("--queries", *request.mutable_queries_file(),
+                  "A sample of the query log, on which recall is calibrated and checked")
+      ->type_name("PATH");
   command.add_option("--embedding-column", *request.mutable_embedding_column(),
                      "Parquet and JSON Lines (default: the only list of numbers)");
   command.add_option("--id-column", *request.mutable_id_column(),
@@ -261,6 +266,7 @@ void AddInputOverrides(CLI::App& command, v1::InputOptions& options) {
             options.mutable_exclude_globs()->Assign(globs.begin(), globs.end());
           },
           "A glob of files or directories to omit from --input, such as '*.csv'; may be repeated")
+      ->type_name("GLOB")
       ->allow_extra_args(false);
   command
       .add_option_function<uint64_t>(
@@ -348,7 +354,8 @@ void AddCommonOptions(CLI::App& command, BuildArguments& arguments) {
 void AddRecalibrationOptions(CLI::App& command, BuildArguments& arguments) {
   v1::StartBuildRequest& request = arguments.request;
   command.add_option("INDEX", *request.mutable_index())->required();
-  command.add_option("--queries", *request.mutable_queries_file(), "A sample of the query log");
+  command.add_option("--queries", *request.mutable_queries_file(), "A sample of the query log")
+      ->type_name("PATH");
   command.add_option("--model-tag", *request.mutable_model_tag());
   AddCommonOptions(command, arguments);
 }
@@ -393,6 +400,7 @@ void AddBuildCommands(CommandLine& command_line) {
   build
       .add_option("--canary-queries", build_arguments.canary_queries_file,
                   "Publish only if the loaded version answers this local file of queries well")
+      ->type_name("PATH")
       ->excludes("--detach");
 
   auto [recalibrate, recalibrate_arguments] = command_line.AddCommand(

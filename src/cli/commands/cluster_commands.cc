@@ -109,6 +109,7 @@ void AddUpCommand(CommandLine& command_line, CLI::App& parent) {
       RunUp, &parent);
   LayoutOptions& layout = arguments.options.layout;
   command.add_option("--directory", arguments.directory, "Holds all files of the cluster")
+      ->type_name("DIR")
       ->required();
   command.add_option("--nodes", layout.node_count, "Serving nodes (default 2)")
       ->check(CLI::Range(1, 200));
@@ -140,7 +141,9 @@ void AddClusterCommands(CommandLine& command_line) {
   AddUpCommand(command_line, parent);
   auto [command, arguments] =
       command_line.AddCommand("down", "Stop all processes and keep the files", RunDown, &parent);
-  command.add_option("--directory", arguments.directory, "The directory of cluster up")->required();
+  command.add_option("--directory", arguments.directory, "The directory of cluster up")
+      ->type_name("DIR")
+      ->required();
 }
 
 }  // namespace flashvec

@@ -58,7 +58,7 @@ void AddGenerateCommand(CommandLine& command_line) {
   auto [command, arguments] = command_line.AddCommand(
       "generate", "Write synthetic embeddings shaped like those of a recommender", RunGenerate);
   GeneratorOptions& generator = arguments.generator;
-  command.add_option("--output", arguments.output, "A .fbin file")->required();
+  command.add_option("--output", arguments.output, "A .fbin file")->type_name("FILE")->required();
   command.add_option("--count", arguments.row_count, "Rows to write")->required()->default_str("");
   command.add_option("--kind", arguments.kind)->check(CLI::IsMember({"items", "queries"}));
   command.add_option("--first-row", arguments.first_row,

@@ -133,7 +133,8 @@ void AddGetCommand(CommandLine& command_line) {
       command_line.AddCommand("get", "Print the vector and the attributes of each id", RunGet);
   command.add_option("INDEX", arguments.selector.index)->required();
   AddIdOptions(command, arguments.ids);
-  command.add_option("--output", arguments.output, "Write the JSON Lines to this file instead");
+  command.add_option("--output", arguments.output, "Write the JSON Lines to this file instead")
+      ->type_name("FILE");
   command.add_option("--model-tag", arguments.selector.model_tag,
                      "The embedding model of the vectors");
   command

@@ -10,8 +10,10 @@ namespace flashvec {
 
 void AddIdFileOptions(CLI::App& command, const std::string& option_name,
                       const std::string& description, IdArguments& arguments) {
-  command.add_option(option_name, arguments.path,
-                     description + ", as text, CSV, Parquet, .u64bin or .npy");
+  command
+      .add_option(option_name, arguments.path,
+                  description + ", as text, CSV, Parquet, .u64bin or .npy")
+      ->type_name("FILE");
   CLI::Option* id_column = command.add_option(
       "--id-column", arguments.id_column,
       "The column of " + option_name + " (default: that of the build, id, or the only one)");

@@ -37,6 +37,7 @@ void AddShapeOptions(CLI::App& command, RequestShape& shape) {
 void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
   command.add_option("INDEX", arguments.index)->required();
   command.add_option("--queries", arguments.queries_file, "A file, directory or glob of vectors")
+      ->type_name("PATH")
       ->required();
   command.add_option("--embedding-column", arguments.embedding_column,
                      "Parquet and JSON Lines (default: the only list of numbers)");

@@ -175,8 +175,10 @@ void AddSearchCommand(CommandLine& command_line) {
       ->excludes(command.get_option("--queries")->required(false))
       ->excludes("--vectors-per-query");
   command.add_option("-k", arguments.k, "Neighbors per query")->required()->default_str("");
-  command.add_option("--output", arguments.output,
-                     "A .jsonl or .parquet file (default: JSON Lines on stdout)");
+  command
+      .add_option("--output", arguments.output,
+                  "A .jsonl or .parquet file (default: JSON Lines on stdout)")
+      ->type_name("FILE");
   command.add_flag(
       "--details", arguments.has_details,
       "Add start_time_us (Unix time), latency_us, epoch, denylist_revision and revision to rows");
@@ -198,6 +200,7 @@ void AddSearchCommand(CommandLine& command_line) {
   command
       .add_option("--exclude", arguments.exclude_globs,
                   "A glob of files or directories to omit from --queries; may be repeated")
+      ->type_name("GLOB")
       ->allow_extra_args(false)
       ->default_str("");
   command.add_flag("--allow-incomplete-export", arguments.allows_incomplete_export,

@@ -106,6 +106,7 @@ void AddVerifyCommands(CommandLine& command_line) {
       "export-ids", "Write the ids in a version's lists, with all later writes", RunExportIds);
   AddReadBackOptions(export_ids, export_arguments);
   export_ids.add_option("--output", export_arguments.output, "A .parquet, .csv or .u64bin file")
+      ->type_name("FILE")
       ->required();
 }
 

@@ -22,10 +22,12 @@ absl::StatusOr<InputFile> ResolveLocation(const Config& config, const std::strin
 
 void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments) {
   command.add_option("--input", arguments.inputs, "Files, directories, globs or s3:// URIs")
+      ->type_name("PATH")
       ->required()
       ->default_str("");
   CLI::Option* ids =
-      command.add_option("--ids", arguments.ids_file, "One id per row, as .u64bin or .npy");
+      command.add_option("--ids", arguments.ids_file, "One id per row, as .u64bin or .npy")
+          ->type_name("FILE");
   CLI::Option* id_column =
       command
           .add_option("--id-column", arguments.id_column,
@@ -39,6 +41,7 @@ void AddWriteInputOptions(CLI::App& command, WriteInputArguments& arguments) {
   command.add_option("--file-order", arguments.file_order, "As in build")
       ->check(CLI::IsMember({"numeric", "listed"}));
   command.add_option("--exclude", arguments.selection.exclude_globs, "As in build")
+      ->type_name("GLOB")
       ->allow_extra_args(false)
       ->default_str("");
   command.add_option("--expected-rows", arguments.expected_row_count, "As in build")
@@ -86,16 +89,14 @@ absl::StatusOr<WriteInputOptions> ResolveWriteInput(const Config& config,
   }
   std::vector<InputFile> patterns;
   for (const std::string& input : arguments.inputs) {
-    // It would select the working directory.
-    if (input.empty()) return absl::InvalidArgumentError("--input is empty");
     ASSIGN_OR_RETURN(patterns.emplace_back(), ResolveLocation(config, input));
     options.input_paths.push_back(patterns.back().path);
   }
   ASSIGN_OR_RETURN(options.files, SelectInputFiles(patterns, selection));
-  if (arguments.file_order.empty() && (options.ids_file || options.first_row_id)) {
+  if (options.ids_file || options.first_row_id) {
     std::vector<std::string> paths(options.files.size());
     std::ranges::transform(options.files, paths.begin(), &InputFile::path);
-    RETURN_IF_ERROR(CheckFileOrderIsUnambiguous(paths));
+    RETURN_IF_ERROR(CheckRowPositions(paths, /*has_file_order=*/!arguments.file_order.empty()));
   }
   return options;
 }
