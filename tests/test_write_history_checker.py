@@ -5,8 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from history.events import Stall
 from write_history.checker import find_violations
-from write_history.events import Change, History, Search, Write
+from write_history.events import Attempt, AvailabilityPeriod, Change, History, Search, Write
 from write_history.workload import DENIED_IDS, REQUESTS, RowModel, generate_vectors
 
 
@@ -42,16 +43,17 @@ def create_searches(changes=CHANGES, revision=3, start_time=4, client="reader", 
     return searches
 
 
-def list_failed_checks(searches, writes=WRITES, errors=()):
-    history = History(list(writes), searches, errors=list(errors))
+def list_failed_checks(searches, writes=WRITES, **events):
+    history = History(list(writes), searches, **events)
     return {violation.check for violation in find_violations(history)}
 
 
 def test_correct_history_passes():
     stale_searches = create_searches(CHANGES[:1], 1, start_time=12, client="other")
     repetition = replace(WRITES[0], start_time=8, end_time=9)
-    errors = [("write", "UNAVAILABLE", "")]
-    assert not list_failed_checks(create_searches() + stale_searches, [*WRITES, repetition], errors)
+    attempts = [Attempt("writer", "write", 0, 1.1, "UNAVAILABLE")]
+    searches = create_searches() + stale_searches
+    assert not list_failed_checks(searches, [*WRITES, repetition], attempts=attempts)
 
 
 @pytest.mark.parametrize("lost_index", range(len(CHANGES)))
@@ -145,4 +147,64 @@ def test_invalid_acknowledgement(fields, check):
 
 
 def test_error_that_no_fault_explains():
-    assert list_failed_checks([], errors=[("search", "DATA_LOSS", "")]) == {"error"}
+    attempts = [Attempt("reader", "search", 0, 0.1, "DATA_LOSS")]
+    assert list_failed_checks([], attempts=attempts) == {"error"}
+
+
+@pytest.mark.parametrize("name", ["search", "write"])
+@pytest.mark.parametrize("code", ["OK", "DEADLINE_EXCEEDED"])
+def test_outcome_after_the_deadline(name, code):
+    attempts = [Attempt("writer", name, 10, 12, code)]
+    for stalls in ([], [Stall(11, 11.4)], [Stall(5, 10), Stall(12, 15)]):
+        assert list_failed_checks([], attempts=attempts, stalls=stalls) == {"deadline"}
+    assert not list_failed_checks([], attempts=attempts, stalls=[Stall(11, 11.6)])
+
+
+def check_failures(name, failed_seconds, client="writer", **events):
+    """Ten attempts start in each of 60 seconds, and must succeed from second 10 to 50."""
+    attempts = [Attempt("writer", name, step / 10, step / 10 + 0.01, "OK") for step in range(600)]
+    attempts += [Attempt(client, name, time, time + 0.01, "UNAVAILABLE") for time in failed_seconds]
+    periods = [AvailabilityPeriod(name, ("writer",), time, time + 10) for time in (10, 20, 30, 40)]
+    return list_failed_checks([], attempts=attempts, periods=periods, **events)
+
+
+@pytest.mark.parametrize(("name", "max_seconds"), [("search", 3), ("write", 8)])
+def test_outage(name, max_seconds):
+    assert not check_failures(name, np.arange(20, 20 + max_seconds, 0.125))
+    assert check_failures(name, range(20, 21 + max_seconds)) == {"availability"}
+
+
+def test_one_failure_in_every_round():
+    assert check_failures("search", [10, 20, 30, 40]) == {"availability"}
+
+
+def test_failures_that_the_manual_allows():
+    assert not check_failures("search", [*range(10), *range(50, 60)])
+    assert not check_failures("search", range(60), client="node0")
+
+
+def test_only_a_long_and_recent_stall_excuses_failures():
+    assert not check_failures("search", range(20, 24), stalls=[Stall(19, 20)])
+    short_stalls = [Stall(step / 5, step / 5 + 0.1) for step in range(300)]
+    for stalls in (short_stalls, [Stall(10, 15)], [Stall(24, 30)]):
+        assert check_failures("search", range(20, 24), stalls=stalls) == {"availability"}
+
+
+def test_slow_fsync_excuses_only_writes():
+    assert not check_failures("write", range(20, 30), disk_syncs=[Stall(19, 27)])
+    assert check_failures("write", range(20, 30), disk_syncs=[Stall(20, 20.4)]) == {"availability"}
+    assert check_failures("search", range(20, 30), disk_syncs=[Stall(19, 27)]) == {"availability"}
+
+
+def test_short_stalls_excuse_a_timeout_if_they_take_half_of_it():
+    periods = [AvailabilityPeriod("search", ("reader",), 0, 10)]
+    attempts = [Attempt("reader", "search", 0, 0.1, "OK")]
+    attempts += [Attempt("reader", "search", i, i + 1, "DEADLINE_EXCEEDED") for i in range(1, 9)]
+    for stall_seconds, expected in ((0.12, set()), (0.08, {"availability"})):
+        stalls = [Stall(step / 5, step / 5 + stall_seconds) for step in range(50)]
+        assert list_failed_checks([], attempts=attempts, periods=periods, stalls=stalls) == expected
+
+
+def test_faults_without_an_attempt():
+    periods = [AvailabilityPeriod("search", ("reader",), 0, 10)]
+    assert list_failed_checks([], periods=periods) == {"availability"}

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from history import events
 from history.denylists import Batches, Denylists
 from history.events import RAW_CLIENT_PREFIX, History, Search
+from history.stalls import sum_stalled_seconds
 from history.switch_order import Switch, find_unexplained_search
 from history.workload import ID_STRIDE, QUERY_COUNT
 
@@ -196,13 +197,7 @@ class Checker:
             deadline = search.start_time + (search.timeout or math.inf)
             if search.end_time <= deadline + self._deadline_tolerance:
                 continue
-            stalled_seconds = sum(
-                max(
-                    0,
-                    min(stall.end_time, search.end_time) - max(stall.start_time, search.start_time),
-                )
-                for stall in stalls
-            )
+            stalled_seconds = sum_stalled_seconds(stalls, search.start_time, search.end_time)
             if search.end_time > deadline + self._deadline_tolerance + stalled_seconds:
                 yield f"{search.end_time - deadline:.3f} s after its deadline: {search}"
 

@@ -16,14 +16,14 @@ from history.clients import (
     RecordingClient,
     Target,
 )
-from history.events import History, Operation, Recovery, Search, Stall, get_time
+from history.events import History, Operation, Recovery, Search, get_time
 from history.loops import LoopGroup
 from history.operations import Operator, Role
+from history.stalls import record_stall
 from history.workload import SNAPSHOT_COUNT
 
 REQUEST_INTERVAL_SECONDS = 0.01
 NEW_CLIENT_INTERVAL_SECONDS = 0.5
-STALL_INTERVAL_SECONDS = 0.02
 # Only a cluster that does not recover reaches it, even on a loaded machine.
 RECOVERY_TIMEOUT_SECONDS = 120.0
 
@@ -60,7 +60,7 @@ class Recorder:
             NativeClient(target, history),
             NewPythonClient(target, history),
         ]
-        self._loops.start_loop(self._record_stall, 0)
+        self._loops.start_loop(functools.partial(record_stall, history.add_event), 0)
         for operator in self._operators:
             self._loops.start_loop(operator.run_next_action, operator.role.action_interval)
         for index, client in enumerate(self._clients):
@@ -106,9 +106,3 @@ class Recorder:
         client_names = [client.name for client in self._clients]
         self._history.add_event(Recovery(get_time(), client_names))
         self.wait_for_answers(client_names)
-
-    def _record_stall(self) -> None:
-        start_time = get_time()
-        time.sleep(STALL_INTERVAL_SECONDS)
-        if get_time() - start_time > 2 * STALL_INTERVAL_SECONDS:
-            self._history.add_event(Stall(start_time + STALL_INTERVAL_SECONDS, get_time()))

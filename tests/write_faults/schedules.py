@@ -5,7 +5,14 @@ import time
 
 from serving_faults import faults
 from serving_faults.cluster import CONTROLLERS, LEASE_SECONDS
-from serving_faults.schedules import ALL_CONTROLLERS, ANY_NODE, WHOLE_CLUSTER, Round
+from serving_faults.schedules import (
+    ALL_CONTROLLERS,
+    ANY_NODE,
+    ANY_WORKER,
+    STORE_OUTAGE,
+    WHOLE_CLUSTER,
+    Round,
+)
 from serving_faults.schedules import SCHEDULES as SERVING_SCHEDULES
 from write_faults.power_loss import lose_power
 from write_history.checker import MAX_STALENESS_SECONDS
@@ -50,3 +57,19 @@ SCHEDULES = {
         *[Round([(lose_power, WHOLE_CLUSTER)])] * 2,
     ],
 }
+
+
+def get_availability_end_times(fault_round, start_time, fault_end_time, recovery_time):
+    """Returns until when searches and writes must succeed, by "Outages" in the manual."""
+    if STORE_OUTAGE in fault_round.faults:
+        # The leader fails too, so the nodes soon refuse queries as stale.
+        return {"search": min(fault_end_time, start_time + MAX_STALENESS_SECONDS / 2)}
+    if any(fault is faults.restart_all_on_old_etcd for fault, _ in fault_round.faults):
+        return {"search": fault_end_time}
+    if (lose_power, WHOLE_CLUSTER) in fault_round.faults:
+        return {"search": fault_end_time, "write": fault_end_time}
+    # A fault of etcd or of a controller may replace the leader.
+    selectors = {entry[1] for entry in fault_round.faults if entry != LONG_DURATION}
+    if selectors <= {ANY_NODE, ANY_WORKER}:
+        return {"search": recovery_time, "write": recovery_time}
+    return {"search": recovery_time}

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from write_history.events import History, Search, Write
+from write_history.timing import list_late_attempts, list_outages
 from write_history.workload import RECALL_TARGET, REQUESTS, RowModel
 
 MAX_STALENESS_SECONDS = 10.0
@@ -133,10 +134,12 @@ def find_violations(history: History) -> list[Violation]:
         *check_log(history, log),
         *check_visibility(history, log),
         *check_contents(history, log),
+        *(Violation("deadline", text) for text in list_late_attempts(history)),
+        *(Violation("availability", text) for text in list_outages(history)),
         *(
-            Violation("error", f"{name}: {code}: {message}")
-            for name, code, message in history.errors
-            if name in ("write", "search") and code not in FAULT_CODES
+            Violation("error", str(attempt))
+            for attempt in history.attempts
+            if attempt.name in ("write", "search") and attempt.code not in ("OK", *FAULT_CODES)
         ),
     ]
 
@@ -145,6 +148,5 @@ def summarize_history(history: History) -> str:
     version_count = len({search.version for search in history.searches})
     return (
         f"{len(history.writes)} writes, {len(history.searches)} answers of {version_count} "
-        f"versions, actions {Counter(history.actions)}, "
-        f"errors {Counter(error[:2] for error in history.errors)}"
+        f"versions, attempts {Counter((each.name, each.code) for each in history.attempts)}"
     )

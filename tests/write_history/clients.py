@@ -11,9 +11,11 @@ from pathlib import Path
 import numpy as np
 
 import flashvec
+from history.events import get_time
 from write_history.checker import FAULT_CODES, list_first_writes
-from write_history.events import Change, History, Search, Write
+from write_history.events import Attempt, Change, History, Search, Write
 from write_history.workload import (
+    ATTEMPT_TIMEOUT_SECONDS,
     BUCKET_COUNT,
     K_RANGE,
     RECALL_TARGET,
@@ -23,17 +25,18 @@ from write_history.workload import (
 )
 
 INDEX = "items"
-# Short enough that faults leave attempts with unknown outcomes.
-ATTEMPT_TIMEOUT_SECONDS = 1.0
 RETRY_INTERVAL_SECONDS = 0.05
 
 
 @contextlib.contextmanager
-def record_error(history: History, call_name: str) -> Iterator[None]:
+def record_attempt(history: History, client_name: str, call_name: str) -> Iterator[None]:
+    """Suppresses the error of a failed call."""
+    create_attempt = functools.partial(Attempt, client_name, call_name, get_time())
     try:
         yield
+        history.attempts.append(create_attempt(get_time(), "OK"))
     except flashvec.FlashvecError as error:
-        history.errors.append((call_name, error.code, str(error)))
+        history.attempts.append(create_attempt(get_time(), error.code, str(error)))
         # A write is repeated until it succeeds, which such an error rules out.
         if call_name == "write" and error.code not in FAULT_CODES:
             raise
@@ -50,7 +53,7 @@ class Reader:
 
     def run_step(self) -> None:
         # Concurrent clients select the same request, so that their answers can be compared.
-        request_index = int(time.monotonic() * 20) % len(REQUESTS)
+        request_index = int(get_time() * 20) % len(REQUESTS)
         has_min_revision = self._history.writes and self._generator.random() < 0.1
         self.send_search(
             request_index, self._history.writes[-1].revision if has_min_revision else 0
@@ -58,8 +61,8 @@ class Reader:
 
     def send_search(self, request_index: int, min_revision: int) -> bool:
         """Returns whether it was answered."""
-        request, start_time = REQUESTS[request_index], time.monotonic()
-        with record_error(self._history, "search"):
+        request, start_time = REQUESTS[request_index], get_time()
+        with record_attempt(self._history, self.name, "search"):
             result = self._client.search(
                 INDEX,
                 request.query,
@@ -71,7 +74,7 @@ class Reader:
             search = Search(
                 self.name,
                 start_time,
-                time.monotonic(),
+                get_time(),
                 result.revision,
                 result.version,
                 request_index,
@@ -110,11 +113,11 @@ class Writer(Reader):
         }
         method = getattr(self._client, change.operation)
         send_call = functools.partial(method, INDEX, change.ids, *arguments[change.operation])
-        start_time = time.monotonic()
+        start_time = get_time()
         while True:
-            with record_error(self._history, "write"):
+            with record_attempt(self._history, self.name, "write"):
                 revision = send_call(request_id=request_id, timeout=ATTEMPT_TIMEOUT_SECONDS)
-                write = Write(self.name, start_time, time.monotonic(), revision, request_id, change)
+                write = Write(self.name, start_time, get_time(), revision, request_id, change)
                 self._history.writes.append(write)
                 return
             time.sleep(RETRY_INTERVAL_SECONDS)
@@ -129,9 +132,8 @@ class Operator:
 
     def run_step(self) -> None:
         action = next(self._actions)
-        with record_error(self._history, action.__name__):
+        with record_attempt(self._history, "operator", action.__name__):
             action()
-            self._history.actions.append(action.__name__)
 
     def build_export(self) -> None:
         """Exports the longest prefix of the log whose writes are all acknowledged."""

@@ -1,10 +1,12 @@
-"""What the clients sent and received. Times are seconds on the recorder's monotonic clock."""
+"""What the clients sent and received. Times are those of history.events.get_time."""
 
 from dataclasses import dataclass, field
 from typing import Literal
 
 import numpy as np
 import numpy.typing as npt
+
+from history.events import Stall
 
 Integers = npt.NDArray[np.int64]
 Floats = npt.NDArray[np.float32]
@@ -48,11 +50,34 @@ class Search:
     distances: Floats
 
 
+@dataclass(frozen=True)
+class Attempt:
+    """One call of a client library. `name` is "write", "search" or an action of the operator."""
+
+    client: str
+    name: str
+    start_time: float
+    end_time: float
+    code: str
+    message: str = ""
+
+
+@dataclass(frozen=True)
+class AvailabilityPeriod:
+    """A time in which the manual promises `clients` that attempts with the `name` succeed."""
+
+    name: str
+    clients: tuple[str, ...]
+    start_time: float
+    end_time: float
+
+
 @dataclass
 class History:
     writes: list[Write] = field(default_factory=list)
     searches: list[Search] = field(default_factory=list)
-    # The operator's successful actions.
-    actions: list[str] = field(default_factory=list)
-    # The name of each failed call, its status code and its message.
-    errors: list[tuple[str, str, str]] = field(default_factory=list)
+    attempts: list[Attempt] = field(default_factory=list)
+    periods: list[AvailabilityPeriod] = field(default_factory=list)
+    stalls: list[Stall] = field(default_factory=list)
+    # The fsync calls of the recorder, on the disk that has the store and etcd.
+    disk_syncs: list[Stall] = field(default_factory=list)

@@ -19,6 +19,8 @@ RECALL_TARGET = 0.9
 BUCKET_COUNT = 32
 # Denied before the first write. Writes include them.
 DENIED_IDS = np.arange(0, ID_COUNT, 97)
+# Short enough that faults leave attempts with unknown outcomes.
+ATTEMPT_TIMEOUT_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
