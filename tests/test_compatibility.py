@@ -23,7 +23,8 @@ has its rows after all writes, and deletions.json the ids and the revision by re
 filtered-answers-0.3.0.jsonl has further answers of release 0.3.0 from its `items`.
 
 A later release may return other ids. The recorded answers supply the requests, and must pass the
-same comparison with exact search, which shows that it has the right rows.
+same comparison with exact search, which shows that it has the right rows. Further searches must
+return every row once, with its distance and its attributes.
 """
 
 import base64
@@ -52,6 +53,10 @@ ARCHIVE_NAMES = (
 VERSIONS = [("items", 1), ("tagged", 1), ("tagged", 2)]
 METRICS = dict(zip(VERSIONS, ("ip", "cosine", "l2"), strict=True))
 DIMENSION = 16
+MAX_K = 200
+# Relative to the standard deviation of the distances of all rows. The codes of the archives
+# cause up to 0.3.
+MAX_DISTANCE_ERROR = 0.35
 OPERATORS = {
     "$eq": operator.eq,
     "$ne": operator.ne,
@@ -155,7 +160,8 @@ class ExactIndex:
             dataset = generate_dataset(release_directory / "rows", row_count, dimension=DIMENSION)
             vectors, self.attributes = dataset.base, [{}] * row_count
         self.queries = read_matrix(release_directory / "queries.fbin")
-        self.rankings, _ = search_exactly(vectors, self.queries, row_count, METRICS[index, version])
+        self.vectors, self.metric = np.array(vectors), METRICS[index, version]
+        self.rankings, _ = search_exactly(vectors, self.queries, row_count, self.metric)
         self.is_denied = np.zeros(row_count, bool)
         for path in store.glob(f"catalog/denylists/{index}/*"):
             self.is_denied[np.fromfile(path, np.uint64)] = True
@@ -191,6 +197,38 @@ def check_recall(cluster, exact_index, index, version, recorded_answers):
     return np.array(recalls)[:, 1]
 
 
+def check_every_row(cluster, index, query, metric, expected_rows):
+    """Searches and denies the results until no row is left, and then allows them again.
+
+    `expected_rows` maps the id of each eligible row to its vector and its attributes.
+    """
+    client, admin, found_ids = cluster.connect(), cluster.connect_admin(), []
+    vectors, attributes = zip(*expected_rows.values(), strict=True)
+    (ranking,), (distances,) = search_exactly(vectors, [query], len(vectors), metric)
+    exact_distances = dict(
+        zip(np.array([*expected_rows])[ranking].tolist(), distances, strict=True)
+    )
+    options = {"return_attributes": list(attributes[0]), "allow_below_target": True, "timeout": 60}
+    while ids := (result := client.search(index, query, MAX_K, **options)).ids.tolist():
+        assert set(ids) <= expected_rows.keys() - found_ids
+        errors = result.distances - [exact_distances[row_id] for row_id in ids]
+        assert np.abs(errors).max() <= MAX_DISTANCE_ERROR * distances.std()
+        for name in attributes[0]:
+            expected_values = [expected_rows[row_id][1][name] for row_id in ids]
+            assert result.attributes[name].tolist() == expected_values
+        admin.deny_ids(index, ids)
+        found_ids += ids
+    assert sorted(found_ids) == sorted(expected_rows)
+    admin.allow_ids(index, found_ids)
+
+
+def check_stored_rows(cluster, release_directory, index, version):
+    exact_index = ExactIndex(release_directory, index, version)
+    ids = np.flatnonzero(~exact_index.is_denied).tolist()
+    rows = {i: (exact_index.vectors[i], exact_index.attributes[i]) for i in ids}
+    check_every_row(cluster, index, exact_index.queries[0], exact_index.metric, rows)
+
+
 def check_answers(cluster, release_directory, index, version):
     answers = json.loads((release_directory / "answers.json").read_text())
     cases = [({}, rows) for rows in answers[index][str(version)].values()]
@@ -221,6 +259,9 @@ def check_written_rows(cluster, release_directory, version):
     assert attributes == table.drop_columns(["id", "vector"]).to_pydict()
 
     queries = read_matrix(release_directory / "queries.fbin")
+    row_attributes = table.drop_columns(["id", "vector"]).to_pylist()
+    expected_rows = dict(zip(ids.tolist(), zip(vectors, row_attributes, strict=True), strict=True))
+    check_every_row(cluster, "written", queries[0], "l2", expected_rows)
     is_matching = np.array(["l1" in (labels or []) for labels in attributes["labels"]])
     for conditions, mask in ((None, np.ones_like(is_matching)), ({"labels": "l1"}, is_matching)):
         results = client.search_batch("written", queries, k=100, filter=conditions, timeout=60)
@@ -240,10 +281,11 @@ def check_all_versions(cluster, release_directory):
         check_written_rows(cluster, release_directory, 2)
         cluster.run("publish", "written", 1)
         check_written_rows(cluster, release_directory, 1)
-    check_answers(cluster, release_directory, "items", 1)
-    check_answers(cluster, release_directory, "tagged", 2)
-    cluster.run("rollback", "tagged")
-    check_answers(cluster, release_directory, "tagged", 1)
+    for index, version in (("items", 1), ("tagged", 2), ("tagged", 1)):
+        if (index, version) == ("tagged", 1):
+            cluster.run("rollback", "tagged")
+        check_answers(cluster, release_directory, index, version)
+        check_stored_rows(cluster, release_directory, index, version)
 
 
 def test_catalog_backup_is_restored_and_can_be_rolled_back_to(cluster, release_directory, tmp_path):
