@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from benchmarks.node_stats import fetch_node_stats
 from harness import generate_dataset
 from harness.filters import find_eligible_rows
 from harness.written_index import WrittenIndex
@@ -72,16 +71,11 @@ def index(cluster, dataset, regions):
     )  # fmt: skip
 
 
-def count_scanned_lists(cluster, index, queries, conditions):
-    """Checks the answers, and returns the mean lists of a query."""
-
-    def sum_counters():
-        all_stats = [fetch_node_stats(cluster.directory, name) for name in NODE_NAMES]
-        return sum(stats.event_counts["lists_scanned"] for stats in all_stats)
-
-    previous_count = sum_counters()
-    index.check_answers(queries, K, filter=conditions)
-    return (sum_counters() - previous_count) / len(queries)
+def count_scanned_lists(index, queries, conditions):
+    """Checks the answers, and returns the lists of all `queries`."""
+    # The nodes' counters would include the scans of hedged attempts.
+    results = index.check_answers(queries, K, filter=conditions)
+    return sum(result.cost.lists_scanned for result in results)
 
 
 def check_selective_filters(index, queries, seed):
@@ -97,13 +91,8 @@ def test_random_selective_filters_keep_the_promise(index, dataset):
 
 def test_disjunction_reads_only_the_lists_of_its_operands(index, dataset):
     operands = [{"shop": "s1"}, {"tags": 3}, {"tags": 400}, {"price": 500}]
-
-    # The nodes' counters would include the scans of hedged attempts.
-    def sum_answer_lists(conditions):
-        results = index.check_answers(dataset.queries, K, filter=conditions)
-        return sum(result.cost.lists_scanned for result in results)
-
-    assert 0 < sum_answer_lists({"$or": operands}) <= sum(map(sum_answer_lists, operands))
+    counts = [count_scanned_lists(index, dataset.queries, each) for each in operands]
+    assert 0 < count_scanned_lists(index, dataset.queries, {"$or": operands}) <= sum(counts)
 
 
 def test_attributes_share_value_lists_if_flash_has_no_room(cluster, dataset, regions):
@@ -118,8 +107,8 @@ def test_attributes_share_value_lists_if_flash_has_no_room(cluster, dataset, reg
     )  # fmt: skip
     # The other lists have several entries for each row, and a scan would read them all.
     for name in names:
-        count = count_scanned_lists(cluster, index, dataset.queries, {name: 7})
-        assert count < ROW_COUNT / 400
+        count = count_scanned_lists(index, dataset.queries, {name: 7})
+        assert count / len(dataset.queries) < ROW_COUNT / 400
     for conditions in ({"a9": 0}, {"a9": {"$lt": 9}}, {"a9": {"$gt": 900}}, {"a10": {"$lt": 99}}):
         index.check_answers(dataset.queries, K, filter=conditions)
         index.check_answers(dataset.queries, K, filter={"$or": [conditions, {"a8": 5}]})
@@ -153,18 +142,18 @@ def test_filter_on_an_updated_attribute_needs_no_store(cluster, regions, tmp_pat
         hidden_directory.rename(build_directory)
 
 
-def test_updates_add_no_lists_to_a_selective_filter(cluster, index, dataset):
+def test_updates_add_no_lists_to_a_selective_filter(index, dataset):
     filters = [{"price": {"$lt": 10}}, {"tags": 3}, {"$or": [{"shop": "s1"}, {"tags": 3}]}]
-    counts = [count_scanned_lists(cluster, index, dataset.queries, each) for each in filters]
+    counts = [count_scanned_lists(index, dataset.queries, each) for each in filters]
     generator = np.random.default_rng(2)
     for _ in range(3):
         # Some of these ids are absent, and many are updated again.
         ids = generator.choice(np.arange(ROW_COUNT - 4000, ROW_COUNT + 500), 3000, replace=False)
         index.update(ids.tolist(), generate_attributes(generator, ids % REGION_COUNT))
     for conditions, count in zip(filters, counts, strict=True):
-        assert count_scanned_lists(cluster, index, dataset.queries, conditions) <= 1.2 * count
+        assert count_scanned_lists(index, dataset.queries, conditions) <= 1.2 * count
     index.update(range(300), {"shop": ["new"] * 300, "tags": [[900, 900, 901]] * 300})
-    assert count_scanned_lists(cluster, index, dataset.queries, {"shop": "new"}) == 0
+    assert count_scanned_lists(index, dataset.queries, {"shop": "new"}) == 0
 
 
 def test_updated_rows_are_removed_like_any_others(cluster, index, dataset):

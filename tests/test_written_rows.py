@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 import flashvec
-from benchmarks.node_stats import fetch_node_stats
 from harness import generate_dataset, search_exactly, wait_until, write_matrix
 from harness.recall import assert_promise_holds
 from harness.written_index import WrittenIndex
@@ -101,16 +100,12 @@ def test_replacing_every_row_adds_no_reads(cluster, dataset):
     index = build_index(cluster, "replaced", dataset)
     queries, new_vectors = dataset.queries, dataset.base[ROW_COUNT:]
 
-    def count_scanned_lists():
-        all_stats = [fetch_node_stats(cluster.directory, name) for name in NODE_NAMES]
-        return sum(stats.event_counts["lists_scanned"] for stats in all_stats)
-
     def measure_queries():
-        previous_count = count_scanned_lists()
-        index.check_answers(queries, K)
-        return count_scanned_lists() - previous_count
+        """Includes repeated scans. The nodes' counters would also include hedged attempts."""
+        return sum(result.cost.lists_scanned for result in index.check_answers(queries, K))
 
     initial_count = measure_queries()
+    assert initial_count > 0
     for start, end in ((0, 1000), (1000, 10_000), (10_000, ROW_COUNT)):
         index.upsert(range(start, end), new_vectors[start:end])
         assert measure_queries() <= 1.3 * initial_count
