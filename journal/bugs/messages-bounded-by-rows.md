@@ -15,4 +15,5 @@ the attributes repeats the query's reads, and adds one for each row of the answe
 
 **One query could exceed the limit of unread replies.** In a full test run, `test_group_keys_of_many_candidates_fit_the_responses_of_a_shard` was refused once, because its 32 vectors
 requested about 70 MB from one shard at once, and the coordinator read them late. A query with several vectors now awaits at most two messages' worth of results at a time.
-Concurrent queries of that size can still be refused as overload.
+Concurrent queries of that size can still be refused as overload. `test_shard_responses.py` throttles the link between the nodes until the shard has created every
+requested response, of 65 MB in all. Without the bound, that query is refused with 45 MB unread.
