@@ -4,7 +4,10 @@ import os
 
 import pytest
 
+from lifecycle_model.build_steps import build_same_model, change_space, create_index, derive_version
+from lifecycle_model.recovery_steps import back_up_store, restore_backup
 from lifecycle_model.runner import draw_plan, run_steps
+from lifecycle_model.version_steps import roll_back
 
 # Together they run every kind of step.
 DEFAULT_SEEDS = "12,14,25,29,35"
@@ -26,3 +29,17 @@ def test_write_command_is_repeated_after_its_attribute_is_removed(start_cluster)
     seed = 66
     profile, steps = draw_plan(seed)
     run_steps(start_cluster, seed, profile, steps[:8])
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [back_up_store, build_same_model],
+        [back_up_store, change_space],
+        [build_same_model, back_up_store, roll_back, derive_version],
+    ],
+    ids=["later_export", "other_space", "rollback"],
+)
+def test_backup_lacks_the_served_version(start_cluster, steps):
+    seed = 1
+    run_steps(start_cluster, seed, draw_plan(seed)[0], [create_index, *steps, restore_backup])

@@ -103,14 +103,34 @@ def back_up_store(scenario):
     scenario.backup = scenario.model.copy_state()
 
 
-def find_replacement(scenario, lost_version, backed_up_version):
-    """Returns the version that replaces `lost_version`, which may need a publication, or None."""
+def predict_replacement_export(model, previous_model, tag, backed_up_version):
+    """Returns the `export_number` that the adoption must publish for `tag`, or None.
+
+    `model` has the versions of the backup, which lacks the served version of `previous_model`.
+    """
+    lost_version = previous_model.get_version(tag)
+    intact_exports = {
+        version.export_number
+        for version in model.versions.values()
+        if (version.tag, version.space) == (tag, lost_version.space)
+        and version.export_number <= lost_version.export_number
+        and version.base_revision >= model.trimmed_revision
+    }
+    preferences = (lost_version, previous_model.get_version(tag, "standby"), backed_up_version)
+    exports = (version.export_number for version in preferences if version)
+    return next((number for number in exports if number in intact_exports), None)
+
+
+def find_replacement(scenario, previous_model, tag, backed_up_version):
+    """Returns the version that replaces the lost one, which may need a publication, or None."""
+    model = scenario.model
+    expected_export = predict_replacement_export(model, previous_model, tag, backed_up_version)
     for info in scenario.get_index_info().versions:
-        version = scenario.model.versions.get(info.version)
-        if version and version.tag == lost_version.tag and get_state_name(info) == "serving":
-            assert version.space == lost_version.space, "the adoption has changed the space"
-            assert version.export_number <= lost_version.export_number, "it has undone a rollback"
+        version = model.versions.get(info.version)
+        if version and version.tag == tag and get_state_name(info) == "serving":
+            assert version.export_number == expected_export, "the adoption published another export"
             return version
+    assert expected_export is None, f"the adoption did not publish export {expected_export}"
     if backed_up_version:
         names = ("shrink", "schema_change", "space_change", "missing_upserts", "stale_export")
         flags = {f"allow_{name}": True for name in names}
@@ -136,17 +156,17 @@ def restore_backup(scenario):
     scenario.model = model
     backed_up_versions = {tag: model.get_version(tag) for tag in model.list_tags()}
     model.roles = {}
+    model.trimmed_revision = scenario.get_index_info().trimmed_revision
     for tag in previous_model.list_tags():
         origin = previous_model.roles[tag, "serving"]
         version = model.find_newest_version(origin) or find_replacement(
-            scenario, previous_model.get_version(tag), backed_up_versions.get(tag)
+            scenario, previous_model, tag, backed_up_versions.get(tag)
         )
         model.replace_roles(tag, serving=version)
     if previous_model.roles:
         model.denied_ids = previous_model.denied_ids
     scenario.admin.release(INDEX)
     model.paused_tags.clear()
-    model.trimmed_revision = scenario.get_index_info().trimmed_revision
     model.expired_revision = max(model.expired_revision, previous_model.expired_revision)
     model.lost_versions |= previous_model.lost_versions | previous_model.versions.keys()
     model.lost_versions -= model.versions.keys()
