@@ -20,8 +20,8 @@ def cluster(start_cluster):
 
 
 def send_until_version_changes(client, queries, k, version, *, has_coarse_codes=False):
-    """Requires an answer to every query, or with `has_coarse_codes` a refusal for its recall."""
-    batches = itertools.cycle(np.array_split(queries, 50))
+    """With `has_coarse_codes`, `version` may refuse queries for their recall, until it changes."""
+    batches, refused_queries = itertools.cycle(np.array_split(queries, 50)), []
 
     def has_version_changed():
         versions = [version]
@@ -32,9 +32,15 @@ def send_until_version_changes(client, queries, k, version, *, has_coarse_codes=
                 # The audit also gets the answers that are refused for their recall.
                 if not (has_coarse_codes and "below the target" in str(error)):
                     raise
+                refused_queries.append(query)
         return max(versions) > version
 
     wait_until(has_version_changed, timeout=300)
+    if refused_queries:
+        options = {"k": k, "timeout": 60, "allow_below_target": True}
+        results = client.search_batch("items", np.array(refused_queries[-400:]), **options)
+        # The sample of the correction varies, and one query may still be near the target.
+        assert sum(result.is_below_target for result in results) <= 1 + len(results) // 100
 
 
 def generate_region(random, count, axis, intrinsic_dimension):
@@ -291,13 +297,13 @@ def test_distinct_queries_with_an_extreme_norm_do_not_fail_a_correction(start_cl
     assert any("norm is extreme" in warning for warning in warnings)
 
 
-def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(cluster, tmp_path):
+def build_with_variants(cluster, directory, variant_count):
+    """Returns traffic whose every 25th query is near one row's variants, and its recall."""
     random = np.random.default_rng(1)
     centers = random.normal(size=(100, 16))
     rows = random.normal(centers[random.integers(100, size=17_000)], 0.6)
     base, log, traffic = np.split(np.float32(rows), [10_000, 12_000])
-    # The codes cannot rank 60 variants of one row, which are too few for a list of their own.
-    variants = np.float32(random.normal(np.repeat(base[:1], 60, axis=0), 0.0005))
+    variants = np.float32(random.normal(np.repeat(base[:1], variant_count, axis=0), 0.0005))
     options = {
         "k_range": "300:300",
         "max_excluded_ids": 0,
@@ -305,13 +311,27 @@ def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(clust
         "no_precise_lists": True,
     }
     build_and_delete_input(
-        cluster, tmp_path, np.concatenate([base, variants]), log, "l2", **options
+        cluster, directory, np.concatenate([base, variants]), log, "l2", **options
     )
     traffic[::25] = random.normal(base[0], 0.3)
     client = cluster.connect()
     ids = client.search("items", traffic[0], k=10, timeout=60, allow_below_target=True).ids
     nearest_ids = len(base) + np.linalg.norm(variants - traffic[0], axis=1).argsort()[:10]
-    assert np.isin(ids, nearest_ids).mean() < TARGET - 0.1
+    return traffic, np.isin(ids, nearest_ids).mean()
+
+
+def test_variants_with_a_list_of_their_own_need_no_correction(cluster, tmp_path):
+    traffic, recall = build_with_variants(cluster, tmp_path, 200)
+    assert recall >= TARGET
+    results = cluster.connect().search_batch("items", traffic[:50], k=10, timeout=60)
+    assert all(len(result.ids) == 10 for result in results)
+
+
+def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(cluster, tmp_path):
+    # The codes cannot rank 60 variants of one row, which are too few for a list of their own.
+    traffic, recall = build_with_variants(cluster, tmp_path, 60)
+    assert recall < TARGET - 0.1
+    client = cluster.connect()
     send_until_version_changes(client, traffic, 10, 1, has_coarse_codes=True)
     assert len(client.search("items", traffic[1], k=10, timeout=60).ids) == 10
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from harness.exports import build_export
+from test_long_lists import compact_long_lists
 
 
 @pytest.mark.xfail(
@@ -19,3 +20,12 @@ def test_long_lists_in_a_third_of_the_rows_do_not_widen_the_other_entries(start_
     (attribute,) = cluster.get_versions_by_state("lists")["serving"]["summary"]["attributes"]
     # An element has 10 bits.
     assert attribute["bit_count"] < 32 * 10
+
+
+@pytest.mark.xfail(
+    reason="value lists have a row for each element", raises=AssertionError, strict=True
+)
+def test_few_upserts_of_long_lists_do_not_multiply_the_size_of_the_index(start_cluster):
+    cluster = start_cluster(nodes=1, settings={"controller.auto_compaction": False})
+    initial_summary, summary = compact_long_lists(cluster)
+    assert int(summary["list_bytes"]) <= 2 * int(initial_summary["list_bytes"])

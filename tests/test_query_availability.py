@@ -28,7 +28,7 @@ def test_search_by_id_needs_no_store(start_cluster):
     client = cluster.connect()
     (cluster.directory / "store").rename(cluster.directory / "unmounted")
     assert len(client.search("items", vectors[7], 10, timeout=60).ids) == 10
-    assert len(client.search("items", k=10, query_id=7, timeout=60).ids) == 10
+    assert len(client.search("items", k=10, query_id=7, timeout=5).ids) == 10
     assert client.get("items", [7], timeout=60).found.all()
 
 
@@ -84,8 +84,7 @@ def test_serving_node_without_etcd_keeps_a_replica_that_has_no_replacement(tmp_p
         assert [len(shard.assigned_nodes) for shard in index.get_served_shards()] == [3]
         with cluster.disconnect_etcd("node2"):
             index.wait_for_node_state("node2", "DOWN")
-            # The replacement delay has then passed several times.
-            deadline = time.monotonic() + 8
+            deadline = time.monotonic() + 30
             wait_until(lambda: not has_replica_on_node2() or time.monotonic() > deadline, 90)
             assert has_replica_on_node2()
             cluster.kill("node2")

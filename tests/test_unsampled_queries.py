@@ -33,12 +33,13 @@ def test_region_that_the_log_lacks_reaches_the_target(cluster, tmp_path, metric)
         assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), k)[0], k)
 
     # The log's own region keeps about the minimum of 8 lists. One missed query at k = 1 raises the
-    # count of about every sixth build, so the median of three counts.
+    # count of about every sixth build, so the lower limit is for the median of three.
     read_counts = [get_max_mean_reads(cluster)]
     for _ in range(2):
         log = generate_mix(random, 2000, 0)
         build_and_delete_input(cluster, tmp_path, base, log, metric, **options)
         read_counts.append(get_max_mean_reads(cluster))
+    assert read_counts[0] < 12
     assert np.median(read_counts) < 11
 
 

@@ -17,3 +17,4 @@ hold a row once for each element.
 cannot grow with the index. A pool of elements in each posting list would, but it needs a new format.
 
 **Tests.** `LongListsExceedTheElementLimitOnlyIfThatHalvesTheCodes`, `test_few_upserts_of_long_lists_do_not_multiply_the_bytes_of_a_query`.
+The two open cases are expected failures in `tests/test_known_issues_limits.py`.
