@@ -47,6 +47,7 @@ member calls only the delegates. That start was not repeated; on 20 cores, 100 n
 reviewed again: a successor with the old disk needs a read quorum after its start, which has the change. The former simulation
 made one disk unwritable at the start, and soon repaired it. A new mix does so throughout, without a violation in 300 seeds.
 It is weak evidence: 300 seeds did not find a planted bug that counts an unsaved change in the write quorum.
+The deterministic `AnUnwritableDiskDelaysNoChangeAndCountsInNoWriteQuorum` does fail with that bug.
 
 **Cost.** For 5.5 s after any gap in the leader's grants, a command waits for a dead node again. A minority that has lost the leader
 while the others have not gets no delegated lease, and calls all peers.

@@ -47,7 +47,7 @@ widths. Under `l2` that is at about 260,000 / sqrt(dimension) times the radius.
 2^-16 of itself, differently for each transform, and the error estimate included that only under `ip`. With the term, such a query reads the precise lists.
 
 **Limits.** Rows that all differ only in the last bit of their components count as duplicates. Under `cosine`, with an offset of 1e7, their normalization
-alone lowers the recall against float64 to 0.52.
+alone lowered the recall against float64 to 0.52, so [the build now refuses them](bugs/cosine-offset.md).
 
 **Tests.** `tests/test_distance_resolution.py`, `RecallScorerTest`.
 

@@ -17,6 +17,6 @@ Strings convert only to numbers that JSON cannot carry. Converting `"7"` too wou
 
 **Cost.** An export with nanoseconds, or with decimals of over 17 digits, must round them. An HTTP client gets strings for large integers.
 
-**Limit.** JSON cannot carry the bytes of a binary column that are not UTF-8, and returns U+FFFD for them. gRPC and Python keep them.
+JSON returned U+FFFD for the bytes of a binary column that are not UTF-8, until [a later fix](json-replaces-bytes.md).
 
 **Test.** `tests/test_attribute_conversion.py`, `KeyConversionTest`, `JsonLinesReaderTest.ReadsAnAttributeExactlyOrRefusesIt`.

@@ -10,7 +10,7 @@
 
 **Cost.** A frame with a default index and one column such as `video` now needs `--id-column`.
 
-**What remains.** With the ids 0, 1, 2 in the index and a column `seller_id`, the file has the bytes of an ordinary list of
-seller ids. Any reader treats the two alike. The ordinary lists are kept.
+With the ids 0, 1, 2 in the index and a column `seller_id`, the file has the bytes of an ordinary list of
+seller ids. Such a file [now needs an option](delete-reads-wrong-pandas-ids.md) too.
 
-**Tests.** `IdListTest.IgnoresAPandasRangeFromZeroOnlyBesideAnIdName`.
+**Tests.** `IdListTest.IgnoresAPandasRangeFromZeroOnlyBesideTheIdColumn`.

@@ -6,7 +6,7 @@
 
 **Cause.** Neither the name nor the content tells such a file from unrelated vectors, such as those of users.
 
-**Open.** Reading it if it has the id and embedding columns of the other files was tried. A review (a model) showed that this
+**Decision.** Reading it if it has the id and embedding columns of the other files was tried. A review (a model) showed that this
 silently indexes unrelated files, so the refusal stays.
 
-**Test.** `test_extensionless_json_beside_other_input_is_built`, expected to fail.
+**Test.** `InputListingTest.ReadsAnAmbiguousEntryThatAnotherPatternNames` shows the refusal of such JSON, and the remedy.

@@ -10,7 +10,6 @@
 remedies. It is read if 0 recurs, since both readings then agree. An exception for files that continue with 1 and 2 was
 removed: the `Series` 1, 2, 3 has the bytes of the list 0, 1, 2, 3, and the manual has always required a header of CSV.
 
-**What remains.** A `Series` saved as `.txt` has the bytes of a text list that starts with 0. Any reader treats the two
-alike, so it misreads one or refuses the other, which is valid by the manual. The ordinary lists are kept.
+A `Series` saved as `.txt` has the bytes of a text list that starts with 0. Such a file [now needs an option](delete-reads-wrong-pandas-ids.md) too.
 
 **Test.** `IdListTest.RefusesAFirstRowThatMayBeTheHeaderOfAnUnnamedSeries`.

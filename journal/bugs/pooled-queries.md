@@ -53,7 +53,7 @@ That check stays, because a relative recall does not measure the codes.
 | Limiting the corrected count to the model's largest | Half centered, single queries read 14% more instead of 7% |
 | Exact neighbors for the means | They would have to be in the query sample, which changes every round and the stored format |
 
-**Open.** If the log has no common component, a mean is hardly distinguishable from a single query. Means of 3 to 200 fully centered `tower` queries still reach only
-0.86 to 0.90 at k = 10 and 100, and 0.90 at k = 1,000. They are left to the audit. A classifier that also sees the centroid scores was not tried.
+If the log has no common component, a mean is hardly distinguishable from a single query. Means of 3 to 200 fully centered `tower` queries reached only
+0.86 to 0.90 at k = 10 and 100. [A later fix](means-of-centered-queries.md) raises the counts of all queries of such an index.
 
 **Test.** `test_means_of_several_queries_reach_the_target`.

@@ -12,6 +12,6 @@ Modification times were rejected: S3 has whole seconds, and each check is a requ
 
 **Cost.** Two passes of XXH3 over the rows.
 
-**Limit.** A continuation with `--skip-rows` does not check that its files are those of the first command.
+A continuation with `--skip-rows` [checks the rows that it skips](skip-rows-of-other-file.md).
 
 **Test.** `WriteInputTest.RefusesRowsThatHaveChangedSinceTheFirstRead`.

@@ -12,7 +12,7 @@ without limit with two.
 address and has not shut down, and peers grant no lease to a replaced process. Cost: such a replacement needs
 `remove-node` or a new id.
 
-**Tests.** `test_second_process_with_the_id_of_a_member_joins_only_after_its_removal`.
+**Tests.** `test_second_process_with_the_id_of_a_member_votes_only_after_its_removal`.
 
 **Second attempt.** A tester of the fix (a model) showed that `remove-node` deletes the record that names the
 replaced process, which then got leases again. Peers now grant a lease only to the registered process
