@@ -4,6 +4,7 @@ import pytest
 
 import flashvec
 from lifecycle_model.generator import draw_element
+from lifecycle_model.reference import convert_value
 from lifecycle_model.scenario import INDEX
 from lifecycle_model.write_steps import commit_write, create_write
 
@@ -166,6 +167,23 @@ def change_canary(scenario):
             model.roles[tag, "canary"] = version.origin
 
 
+def list_lost_values(served, standby, log):
+    """Returns the id and name of each served value of `log` that `standby` cannot hold."""
+    served_rows, standby_rows = served.compute_rows(log), standby.compute_rows(log)
+    return [
+        (row_id, name)
+        for write in log
+        if write.revision > max(served.export_revision, standby.base_revision)
+        for name in write.attributes.keys() & served.schema.keys() & standby.schema.keys()
+        for row_id, value in zip(write.ids, write.attributes[name], strict=True)
+        if value is not None
+        and convert_value(value, standby.schema[name]) is None
+        and row_id in served_rows
+        and row_id in standby_rows
+        and served_rows[row_id].attributes.get(name) == value
+    ]
+
+
 def roll_back(scenario):
     model = scenario.model
     tag = scenario.draw_tag("standby" if model.list_tags("standby") else "serving")
@@ -178,6 +196,7 @@ def roll_back(scenario):
             scenario.admin.rollback(INDEX, tag)
             lost_upserts = standby.find_missing_upserts(later_writes).values()
             assert not any(map(served.receives_vectors, lost_upserts)), "the rollback lost upserts"
+            assert not list_lost_values(served, standby, model.log), "the rollback lost values"
         except flashvec.FailedPreconditionError as error:
             restored_names = standby.schema.keys() - served.schema.keys()
             changes_schema = not standby.schema.items() <= served.schema.items()
