@@ -48,7 +48,7 @@ Let the store lose the last segment, after the leader and every node that has se
 or have lost its file. Compare a run in which the leader was killed just before it created that segment. Every process that now runs, and every disk that it can
 read, has the same state in both. The second run must accept writes, since a dead minority blocks none, and so does the first.
 
-More records only lengthen the list of what must be lost together. etcd lacks the head if it has lost its data, or if the write was beyond the limit above and the leader was killed
+More records only lengthen the list of what must be lost together. etcd lacks the head if it has lost its data, or if the write was beyond the limit above, or etcd stalled, and the leader was killed
 before the next record. A node that returns with its file before the log has reached that revision again still shows the loss.
 
 Base revisions and reports are only lower bounds. My first design took them for the head: a missing log then looked like

@@ -11,7 +11,10 @@ that write and assigned its revision again.
 acknowledgement. Concurrent calls share each record.
 
 **Cost.** One commit of etcd and one `fdatasync` in each write. In the medians of three noisy runs, one caller's write took 6.7 instead of 3.3 ms, and 32 callers made
-2,516 instead of 2,965 calls a second. A write now waits while etcd elects a leader, and for up to 1 s on a node whose state directory stalls.
+2,516 instead of 2,965 calls a second. A write waits for up to 1 s if etcd or its node's state directory stalls, and is then acknowledged without that record.
+
+The first fix waited for etcd's own timeout. An independent test (a model) showed that one paused follower of three then stalled all writes for 3 s. The record is now written on
+another thread, and once it is 1 s late, no call waits until it has ended.
 
 **Limits.** [No protocol detects](../lost-log-objects.md#what-no-protocol-detects) the loss once no reachable record is left.
 

@@ -14,6 +14,7 @@ constexpr double kMaxBytesPerSecond = 8 << 10;
 constexpr Duration kMaxBurstDuration = std::chrono::minutes(10);
 // What etcd stores with each value.
 constexpr size_t kOverheadBytes = 100;
+constexpr Duration kStoreTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -53,9 +54,9 @@ void HeadRecord::RaiseHead(std::string_view index, uint64_t revision) {
   ++change_count_;
 }
 
-absl::Status HeadRecord::StoreHeadsIfDueAt(TimePoint time) {
+absl::Status HeadRecord::StoreHeadsIfDueAt(TimePoint time, uint64_t max_change_count) {
   std::unique_lock lock(mutex_);
-  const uint64_t required_change_count = change_count_;
+  const uint64_t required_change_count = std::min(change_count_, max_change_count);
   const auto needs_write = [&] {
     return stored_change_count_ < required_change_count && due_time_ <= time;
   };
@@ -81,6 +82,24 @@ absl::Status HeadRecord::StoreHeadsIfDueAt(TimePoint time) {
     failure_time_ = Clock::now();
   }
   return status;
+}
+
+void HeadRecord::WaitUntilStored() {
+  std::unique_lock lock(mutex_);
+  const TimePoint now = Clock::now();
+  const TimePoint deadline =
+      (task_start_times_.empty() ? now : task_start_times_.front()) + kStoreTimeout;
+  if (stored_change_count_ == change_count_ || now < due_time_ || deadline <= now) return;
+  task_start_times_.push_back(now);
+  const uint64_t task_count = finished_task_count_ + task_start_times_.size();
+  store_thread_.PostTask([this, now, change_count = change_count_] {
+    StoreHeadsIfDueAt(now, change_count).IgnoreError();
+    const std::lock_guard task_lock(mutex_);
+    task_start_times_.pop_front();
+    ++finished_task_count_;
+    task_finished_.NotifyAll();
+  });
+  task_finished_.WaitUntil(lock, {}, deadline, [&] { return finished_task_count_ >= task_count; });
 }
 
 }  // namespace flashvec

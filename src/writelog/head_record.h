@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -14,6 +15,8 @@
 #include "catalog/etcd_client.h"
 #include "flashvec/internal/catalog.pb.h"
 #include "util/clock.h"
+#include "util/steady_condition_variable.h"
+#include "util/thread_pool.h"
 
 namespace flashvec {
 
@@ -41,11 +44,15 @@ class HeadRecord {
   // The same, unless the writes so far have added over 8 KiB a second to etcd's history, beyond a
   // burst of ten minutes.
   absl::Status StoreHeadsIfDue() { return StoreHeadsIfDueAt(Clock::now()); }
+  // Waits for StoreHeadsIfDue on another thread, until the oldest unfinished one has taken a
+  // second. An etcd member that stalls thus delays no call for longer, and later calls not at all.
+  void WaitUntilStored();
 
  private:
   absl::Status LoadHeads();
-  // Writes nothing if `due_time_` is after `time`.
-  absl::Status StoreHeadsIfDueAt(TimePoint time);
+  // Writes nothing if `due_time_` is after `time`, or the first `max_change_count` changes are
+  // stored.
+  absl::Status StoreHeadsIfDueAt(TimePoint time, uint64_t max_change_count = UINT64_MAX);
 
   const Reader read_;
   const Writer write_;
@@ -59,6 +66,12 @@ class HeadRecord {
   uint64_t stored_change_count_ = 0;
   TimePoint due_time_ = TimePoint::min();
   TimePoint failure_time_ = TimePoint::min();
+  // Of the unfinished tasks of WaitUntilStored, oldest first.
+  std::deque<TimePoint> task_start_times_;
+  uint64_t finished_task_count_ = 0;
+  SteadyConditionVariable task_finished_;
+
+  ThreadPool store_thread_{1};
 };
 
 }  // namespace flashvec

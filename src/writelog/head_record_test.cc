@@ -1,6 +1,7 @@
 #include "writelog/head_record.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/synchronization/notification.h>
 #include <gtest/gtest.h>
 
 #include "util/testing/status_assertions.h"
@@ -28,6 +29,24 @@ TEST(HeadRecordTest, StoresEveryHeadUntilTheBurstIsExhausted) {
   EXPECT_LT(byte_count, 10'000'000);
   ASSERT_OK(record.StoreHeads());
   EXPECT_EQ(FindLogHead(stored, "items"), 2000);
+}
+
+TEST(HeadRecordTest, AStalledWriteBlocksNoCallAndALaterOneHasItsHead) {
+  absl::Notification is_resumed;
+  pb::LogHeads stored;
+  HeadRecord record([] { return pb::LogHeads(); },
+                    [&](const pb::LogHeads& heads) {
+                      is_resumed.WaitForNotification();
+                      stored = heads;
+                      return absl::OkStatus();
+                    });
+  for (uint64_t revision = 1; revision <= 10'000; ++revision) {
+    record.RaiseHead("items", revision);
+    record.WaitUntilStored();
+  }
+  is_resumed.Notify();
+  ASSERT_OK(record.StoreHeads());
+  EXPECT_EQ(FindLogHead(stored, "items"), 10'000);
 }
 
 }  // namespace

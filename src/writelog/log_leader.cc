@@ -309,7 +309,7 @@ void LogLeader::ProcessLog(Log& log, Batch batch) {
   const absl::Status leadership =
       batch.calls.empty() || has_lease ? absl::OkStatus() : ConfirmLeadership();
   // The calls are committed, so an error does not fail them. Their nodes record the head too.
-  if (leadership.ok() && !batch.calls.empty()) heads_.StoreHeadsIfDue().IgnoreError();
+  if (leadership.ok() && !batch.calls.empty()) heads_.WaitUntilStored();
   for (size_t i = 0; i < batch.calls.size(); ++i) {
     batch.calls[i].on_done(leadership.ok() ? results[i] : MarkOutcomeUnknown(leadership));
   }
