@@ -182,6 +182,23 @@ def test_either_record_of_the_last_acknowledged_write_shows_its_loss(start_clust
     index.check_rows(index.delete_row(20))
 
 
+def test_node_that_learns_of_a_lost_end_from_another_refuses_queries_at_once(start_cluster):
+    index = start_index(start_cluster, node_count=2)
+    cluster = index.cluster
+    cluster.connect("node0").delete("items", [20], timeout=30)
+    for name in (*PROCESS_NAMES, "node1"):
+        cluster.kill(name)
+    index.list_segment_paths()[-1].unlink()
+    restart_etcd_empty(cluster)
+    cluster.restart("controller0", "node1", wait=False)
+    retry_call(lambda: index.search_all(cluster.connect("node1"), timeout=5))
+    log_size = len(cluster.read_log("node1"))
+    cluster.restart("node0", wait=False)
+    wait_until(lambda: "cannot follow the write log" in cluster.read_log("node1")[log_size:])
+    with pytest.raises(flashvec.FlashvecError):
+        index.search_all(cluster.connect("node1"), timeout=1)
+
+
 def test_request_id_of_a_segment_that_was_damaged_temporarily_applies_once(start_cluster):
     index = start_index(start_cluster)
     cluster = index.cluster

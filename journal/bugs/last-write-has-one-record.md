@@ -16,6 +16,9 @@ acknowledgement. Concurrent calls share each record.
 The first fix waited for etcd's own timeout. An independent test (a model) showed that one paused follower of three then stalled all writes for 3 s. The record is now written on
 another thread, and once it is 1 s late, no call waits until it has ended.
 
-**Limits.** [No protocol detects](../lost-log-objects.md#what-no-protocol-detects) the loss once no reachable record is left.
+The same test showed that the other restarted nodes still answered from the shortened log for 9 s after they had learned of the loss. A node that has received no write from a leader
+now refuses the index as soon as it finds a segment missing, which took 0.4 s in one run.
 
-**Tests.** `test_either_record_of_the_last_acknowledged_write_shows_its_loss`, `HeadFileTest`, `HeadRecordTest`.
+**Limits.** [No protocol detects](../lost-log-objects.md#what-no-protocol-detects) the loss while no record is reachable, as before the acknowledging node has reported.
+
+**Tests.** `test_either_record_of_the_last_acknowledged_write_shows_its_loss`, `test_node_that_learns_of_a_lost_end_from_another_refuses_queries_at_once`, `HeadFileTest`, `HeadRecordTest`.

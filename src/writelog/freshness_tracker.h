@@ -36,6 +36,9 @@ class FreshnessTracker {
     }
   }
 
+  // For a reader that lacks a write which its applied observations may have missed.
+  void DiscardAppliedObservations() { fresh_time_ = LeaseTime::min(); }
+
  private:
   std::atomic<LeaseTime> fresh_time_;
   // By head revision, until that is applied.

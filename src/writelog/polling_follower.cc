@@ -405,6 +405,10 @@ void PollingFollower::ApplySegments(Subscription& subscription,
     subscription.log.segments.clear();
     received_bytes_ -= std::exchange(subscription.log.segment_bytes, 0);
   }
+  // Until a leader has sent it a write, this node may have taken a shortened log for the whole.
+  if (absl::IsDataLoss(status) && subscription.log.received_row_count == 0) {
+    subscription.freshness.DiscardAppliedObservations();
+  }
   if (!status.ok()) subscription.retry_time = Clock::now() + kReadRetryDelay;
   if (std::exchange(subscription.error, status).code() != status.code()) {
     if (!status.ok()) {
