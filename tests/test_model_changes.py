@@ -595,6 +595,87 @@ def test_version_from_before_the_upserts_of_its_tag_is_refused_after_the_migrati
     cluster.run("publish", index, 2)
 
 
+def test_deleted_tag_is_counted_after_the_version_numbers_have_advanced(start_cluster):
+    settings = {"controller.garbage_collection_interval_s": 1}
+    cluster = start_cluster(nodes=1, workers=1, settings=settings)
+    ids, revision = upsert_rows_for_only_the_old_tag(cluster, "items")
+    options = {"model_tag": "v2", "as_of_revision": revision}
+    build_export(cluster, "items", ids, embed(2, ids), **options)
+    cluster.run("unpublish", "items", model_tag="v1", delete_versions=True)
+    cluster.run("adopt-store")
+    build_export(cluster, "items", ids, embed(2, ids), **options)
+    assert "lacks 20 rows" in cluster.run_failing("publish", "items", 2)
+
+
+def test_export_without_a_revision_needs_the_served_rows_of_another_tag(cluster):
+    index = "unstated"
+    ids, revision = upsert_rows_for_only_the_old_tag(cluster, index)
+    build_export(cluster, index, ids, embed(2, ids), model_tag="v2", as_of_revision=revision)
+    client = cluster.connect()
+    # The served version lacks this row too.
+    client.upsert(index, [1500], embed(1, [1500]), model_tag="v1")
+    client.delete(index, ids[-5:])
+    build = build_export(cluster, index, IDS, embed(2, IDS), model_tag="v2", check=False)
+    assert "version 4 lacks 15 rows of the served version, such as id 1000," in build.stderr
+    client.delete(index, ids[-10:-5])
+    client.upsert(index, ids[-20:-10], embed(2, ids[-20:-10]), model_tag="v2")
+    cluster.run("publish", index, 4)
+
+
+def upsert_rows_for_both_tags(cluster, index):
+    """Serves v1 and v2. Returns the revision between the upserts of WRITTEN_IDS for them."""
+    for model in (1, 2):
+        build_export(cluster, index, IDS, embed(model, IDS), model_tag=f"v{model}")
+    client = cluster.connect()
+    revision = client.upsert(index, WRITTEN_IDS, embed(1, WRITTEN_IDS), model_tag="v1")
+    client.upsert(index, WRITTEN_IDS, embed(2, WRITTEN_IDS), model_tag="v2")
+    return revision
+
+
+def test_export_of_a_served_tag_may_begin_between_the_two_upserts_of_a_row(cluster):
+    index, ids, client = "split", np.arange(ROW_COUNT + 20), cluster.connect()
+    revision = upsert_rows_for_both_tags(cluster, index)
+    build_export(cluster, index, ids, embed(1, ids), model_tag="v1", as_of_revision=revision)
+    # Version 3 has only the older vectors of these rows.
+    revision = client.upsert(index, ids[-3:], embed(2, ids[-3:], edition=1), model_tag="v2")
+    build_export(cluster, index, ids, embed(1, ids), model_tag="v1", as_of_revision=revision)
+    assert "lacks 3 rows" in cluster.run_failing("publish", index, 3)
+    client.upsert(index, ids[-3:], embed(1, ids[-3:], edition=1), model_tag="v1")
+    cluster.run("publish", index, 3)
+
+
+@pytest.mark.xfail(
+    reason="the id index does not show the age of a vector", raises=AssertionError, strict=True
+)
+def test_export_without_a_revision_needs_the_served_vectors_of_another_tag(cluster):
+    index, client = "outdated", cluster.connect()
+    for model in (1, 2):
+        build_export(cluster, index, IDS, embed(model, IDS), model_tag=f"v{model}")
+    revision = client.upsert(index, IDS[:20], embed(1, IDS[:20], edition=1), model_tag="v1")
+    vectors = np.concatenate([embed(2, IDS[:20], edition=1), embed(2, IDS[20:])])
+    build_export(cluster, index, IDS, vectors, model_tag="v2", as_of_revision=revision)
+    build_export(cluster, index, IDS, embed(2, IDS), model_tag="v2", check=False)
+    assert_vectors(client, index, IDS[:20], vectors[:20], model_tag="v2")
+
+
+def test_complete_version_is_published_after_another_tag_is_deleted(cluster):
+    upsert_rows_for_both_tags(cluster, "abandoned")
+    cluster.run("unpublish", "abandoned", model_tag="v2", delete_versions=True)
+    cluster.run("unpublish", "abandoned", model_tag="v1")
+    cluster.run("publish", "abandoned", 1)
+
+
+def test_build_keeps_a_recreated_row_that_its_tag_serves_despite_an_earlier_upsert(cluster):
+    index, ids, client = "restored", np.arange(ROW_COUNT + 20), cluster.connect()
+    upsert_rows_for_both_tags(cluster, index)
+    client.delete(index, WRITTEN_IDS)
+    revision = client.upsert(index, WRITTEN_IDS, embed(1, WRITTEN_IDS), model_tag="v1")
+    vectors = embed(2, ids, edition=1)
+    build_export(cluster, index, ids, vectors, model_tag="v2", as_of_revision=revision)
+    build_export(cluster, index, ids, vectors, model_tag="v2")
+    assert_vectors(client, index, WRITTEN_IDS, vectors[WRITTEN_IDS], model_tag="v2")
+
+
 def test_first_version_of_a_tag_counts_the_upserts_of_an_unpublished_tag(cluster):
     upsert_rows_for_only_the_old_tag(cluster, "retired")
     cluster.run("unpublish", "retired", model_tag="v1")

@@ -22,4 +22,6 @@ The first build of a tag or space still keeps the export's row. A new tag's publ
 has omitted, and the publication is refused until each has been upserted for the tag or deleted. Beyond 10,000 such rows, only another build or `--allow-missing-upserts` helps.
 A writer that sends each upsert for every served tag never gets this refusal.
 
-**Test.** `test_build_keeps_a_row_that_another_tag_has_created_again_only_if_its_tag_serves_it`.
+**Third symptom.** A third independent test got that refusal although the served version had the rows. An upsert for the tag from before the delete skipped the lookup, and no longer does.
+
+**Tests.** `test_build_keeps_a_row_that_another_tag_has_created_again_only_if_its_tag_serves_it` and `test_build_keeps_a_recreated_row_that_its_tag_serves_despite_an_earlier_upsert`.

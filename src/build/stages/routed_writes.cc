@@ -118,7 +118,7 @@ absl::StatusOr<std::optional<pb::VersionManifest>> ReadServedVersionOfSpace(
 absl::Status RetainRecreatedRows(const TaskContext& context, WriteOverlay& overlay) {
   std::vector<uint64_t> ids;
   for (const auto& [id, change] : overlay.changes()) {
-    if (change.IsRecreated() && !change.has_upsert) ids.push_back(id);
+    if (change.IsRecreated()) ids.push_back(id);
   }
   if (ids.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto served, ReadServedVersionOfSpace(context));
@@ -135,7 +135,10 @@ absl::Status RetainRecreatedRows(const TaskContext& context, WriteOverlay& overl
     // A build must be able to replace a version with lost objects.
     if (!IsMissingOrDamaged(status)) return status;
   }
-  for (const uint64_t id : ids) RETURN_IF_ERROR(retain_row(id, ""));
+  for (const uint64_t id : ids) {
+    // After an upsert for this model, only its served version can show that the export is newer.
+    if (!overlay.changes().at(id).has_upsert) RETURN_IF_ERROR(retain_row(id, ""));
+  }
   return absl::OkStatus();
 }
 

@@ -16,6 +16,7 @@
 #include "catalog/records.h"
 #include "control/fleet/build_log.h"
 #include "control/fleet/publication.h"
+#include "control/fleet/unexported_rows.h"
 #include "index/attributes/attribute_tuple.h"
 #include "storage/objects/version_files.h"
 #include "util/clock.h"
@@ -67,6 +68,8 @@ struct Scope {
   std::vector<OtherTag> other_tags;
   // Only the upserts of `other_tags` with these revisions need a pair.
   RevisionRange paired_revisions;
+  // The version's unpaired upserts above it, up to `revision`, are pairs for those too.
+  uint64_t lookback_revision = UINT64_MAX;
 };
 
 // Finds the rows that a version lacks, among the ids whose hash is `part` modulo `part_count`.
@@ -83,10 +86,14 @@ class MissingRowFinder {
   void AddRecord(const pb::WriteRecord& record) {
     if (record.kind() == pb::WRITE_KIND_UPSERT && record.revision() > scope_.vector_revision) {
       for (const uint64_t id : record.ids()) {
-        if (IsInPart(id)) ExpectVector(id, record);
+        // An upsert of the version's own space then clears it.
+        if (IsInPart(id) && record.model_tag() == scope_.schema.model_tag) {
+          missing_masks_[id] |= kVectorBit;
+        }
       }
     }
     const ProjectedWrite write = ProjectRecord(record, scope_.schema);
+    UpdateBalances(record, write, scope_.paired_revisions.Contains(record.revision()));
     uint32_t set_mask = 0;
     uint32_t erased_mask = 0;
     for (const uint32_t column : write.columns) {
@@ -100,19 +107,23 @@ class MissingRowFinder {
       uint32_t& mask = missing_masks_[id];
       mask = write.kind == pb::WRITE_KIND_UPDATE ? mask & ~set_mask : erased_mask;
       if (mask == 0) missing_masks_.erase(id);
-      if (write.kind == pb::WRITE_KIND_UPDATE) continue;
-      const bool clears_balance = write.kind == pb::WRITE_KIND_DELETE ||
-                                  !scope_.paired_revisions.Contains(record.revision());
-      for (size_t tag = 0; tag < balances_.size(); ++tag) {
-        const bool has_pair =
-            has_seen_tag_[tag] || record.revision() > scope_.other_tags[tag].export_revision;
-        if (clears_balance || (has_pair && ++balances_[tag][id] == 0)) balances_[tag].erase(id);
-      }
     }
     VisitInvalidValues(record, scope_.schema, scope_.unvalidated_mask,
                        [&](uint64_t id, size_t column) {
                          if (IsInPart(id)) missing_masks_[id] |= 1U << column;
                        });
+  }
+
+  // For the records up to Scope::revision. They precede EndLookback, and that precedes AddRecord.
+  void AddLookbackRecord(const pb::WriteRecord& record) {
+    UpdateBalances(record, ProjectRecord(record, scope_.schema), /*is_paired=*/true);
+  }
+
+  // The export has the rows of the other tags' earlier upserts.
+  void EndLookback() {
+    for (auto& balances : balances_) {
+      absl::erase_if(balances, [](const auto& entry) { return entry.second < 0; });
+    }
   }
 
   bool IsFull() const {
@@ -143,17 +154,29 @@ class MissingRowFinder {
 
   bool IsInPart(uint64_t id) const { return MixBits(id) % part_count_ == part_; }
 
-  void ExpectVector(uint64_t id, const pb::WriteRecord& record) {
-    // An upsert of the version's own space then clears it.
-    if (record.model_tag() == scope_.schema.model_tag) missing_masks_[id] |= kVectorBit;
-    if (!scope_.paired_revisions.Contains(record.revision())) return;
-    const auto tag = std::ranges::find(scope_.other_tags, record.model_tag(), &OtherTag::name);
-    if (tag == scope_.other_tags.end()) return;
-    has_seen_tag_[tag - scope_.other_tags.begin()] = true;
-    auto& balances = balances_[tag - scope_.other_tags.begin()];
-    int64_t& balance = balances[id];
-    balance = std::max<int64_t>(balance - 1, -1);
-    if (balance == 0) balances.erase(id);
+  // `write` is the projection of `record`. Unless `is_paired`, a record only clears balances.
+  void UpdateBalances(const pb::WriteRecord& record, const ProjectedWrite& write, bool is_paired) {
+    for (size_t tag = 0; tag < balances_.size(); ++tag) {
+      auto& balances = balances_[tag];
+      const OtherTag& other_tag = scope_.other_tags[tag];
+      if (write.kind == pb::WRITE_KIND_UPSERT || write.kind == pb::WRITE_KIND_DELETE) {
+        const bool clears_balance = write.kind == pb::WRITE_KIND_DELETE || !is_paired;
+        const bool has_pair = has_seen_tag_[tag] || record.revision() > other_tag.export_revision;
+        for (const uint64_t id : write.ids) {
+          if (!IsInPart(id)) continue;
+          if (clears_balance || (has_pair && ++balances[id] == 0)) balances.erase(id);
+        }
+      } else if (is_paired && record.kind() == pb::WRITE_KIND_UPSERT &&
+                 record.model_tag() == other_tag.name) {
+        has_seen_tag_[tag] = true;
+        for (const uint64_t id : record.ids()) {
+          if (!IsInPart(id)) continue;
+          int64_t& balance = balances[id];
+          balance = std::max<int64_t>(balance - 1, -1);
+          if (balance == 0) balances.erase(id);
+        }
+      }
+    }
   }
 
   const Scope& scope_;
@@ -180,9 +203,18 @@ absl::StatusOr<absl::flat_hash_set<uint64_t>> FindMissingIds(ObjectStore& store,
     return ReadLogRecords(store, index, std::exchange(revision, head_revision), head_revision,
                           consume);
   };
+  const auto check_capacity = [&] {
+    return finder.IsFull() ? absl::ResourceExhaustedError("too many ids") : absl::OkStatus();
+  };
+  RETURN_IF_ERROR(ReadLogRecords(store, index, std::min(scope.lookback_revision, revision),
+                                 revision, [&](const pb::WriteRecord& record) {
+                                   finder.AddLookbackRecord(record);
+                                   return check_capacity();
+                                 }));
+  finder.EndLookback();
   RETURN_IF_ERROR(read_to_head([&](const pb::WriteRecord& record) {
     finder.AddRecord(record);
-    return finder.IsFull() ? absl::ResourceExhaustedError("too many ids") : absl::OkStatus();
+    return check_capacity();
   }));
   absl::flat_hash_set<uint64_t> ids = finder.ListMissingIds();
   const TimePoint deadline = Clock::now() + scope.pairing_timeout;
@@ -303,7 +335,7 @@ absl::StatusOr<uint64_t> ReadExportRevision(ObjectStore& store, const pb::Versio
   return GetExportRevision(manifest);
 }
 
-// The export revision of the oldest intact version of `model_tag`, or UINT64_MAX if it has none.
+// The export revision of the oldest intact version of `model_tag`, or 0 if it has none.
 absl::StatusOr<uint64_t> ReadFirstExportRevision(ObjectStore& store, const pb::IndexRecord& index,
                                                  const std::string& model_tag) {
   std::map<uint64_t, const pb::VersionRecord*> records;
@@ -316,7 +348,7 @@ absl::StatusOr<uint64_t> ReadFirstExportRevision(ObjectStore& store, const pb::I
     RETURN_IF_ERROR(manifest.status());
     return manifest->export_revision();
   }
-  return UINT64_MAX;
+  return 0;
 }
 
 // Returns the revisions whose rows the export of `record` may lack, although callers can see them:
@@ -443,8 +475,16 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
       scope.other_tags.push_back({other_tag, revision});
     }
   }
-  ASSIGN_OR_RETURN(const std::string rows,
+  ASSIGN_OR_RETURN(std::string rows,
                    DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids()));
+  if (!rows.empty() && !range.IsEmpty() && scope.revision > index.trimmed_revision() &&
+      (has_served_upserts || WasServed(index, model_tag, version))) {
+    // The export may have begun between the two upserts of a row. For a new tag, an earlier upsert
+    // is more likely a backfill.
+    scope.lookback_revision = index.trimmed_revision();
+    ASSIGN_OR_RETURN(rows,
+                     DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids()));
+  }
   if (rows.empty()) return "";
   const PendingSchemas pending_schemas = ListPendingSchemas(index);
   if (const auto pending = pending_schemas.find(model_tag);
@@ -493,6 +533,27 @@ absl::StatusOr<std::string> DescribeOmittedRows(ObjectStore& store, const pb::In
       "the export with its --as-of-revision",
       unknown.has_more_omitted_ids() ? "over " : "", ids.size(),
       FormatId(*ids.begin(), manifest.has_signed_ids()));
+}
+
+// Describes the served rows that an export of unknown revision lacks, among those that were
+// upserted only for another tag before its build, or returns an empty string.
+absl::StatusOr<std::string> DescribeUnexportedRows(ObjectStore& store, const pb::IndexRecord& index,
+                                                   uint64_t version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  const std::string& model_tag = record.summary().model_tag();
+  const uint64_t served_version = FindCurrentVersion(index, model_tag);
+  if (served_version == 0 || ListOtherTags(index, model_tag).empty()) return "";
+  const pb::VersionRecord& served = index.versions().at(served_version);
+  if (GetInputVersion(record) == GetInputVersion(served)) return "";
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
+  if (!manifest.has_unknown_revision()) return "";
+  ASSIGN_OR_RETURN(const auto ids,
+                   FindUnexportedRows(store, index, manifest, GetManifestRef(served)));
+  if (ids.empty()) return "";
+  return absl::StrFormat(
+      "lacks %d rows of the served version, such as id %s, which were upserted only for another "
+      "model; upsert them for its tag, delete them, build a newer export with its --as-of-revision",
+      ids.size(), FormatId(std::ranges::min(ids), manifest.has_signed_ids()));
 }
 
 // Returns the problem, or an empty string.
@@ -566,6 +627,7 @@ absl::Status CheckMissingUpserts(ObjectStore& store, const pb::IndexRecord& inde
   if (!index.has_writes()) return absl::OkStatus();
   absl::StatusOr<std::string> problem = DescribeMissingUpserts(store, index, version);
   if (problem.ok() && problem->empty()) problem = DescribeOmittedRows(store, index, version);
+  if (problem.ok() && problem->empty()) problem = DescribeUnexportedRows(store, index, version);
   if (IsMissingOrDamaged(problem.status())) {
     problem = absl::StrFormat(
         "may lack upserted rows or values, which cannot be counted: %s; see `flashvec verify`",

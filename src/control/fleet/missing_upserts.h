@@ -31,8 +31,9 @@ std::optional<pb::WriteGuard> CreateWriteGuard(const pb::IndexRecord& index, uin
                                                bool is_rollback);
 
 // Sets `refusal` if `version` lacks such rows, or if the log can no longer show that it has them.
-// Reads the log only if `version` has a new tag, space or attribute, or begins to use cosine. Waits
-// for a few seconds before it refuses, because a writer sends the upserts of a row separately.
+// Reads the log only if `version` has a new tag, space or attribute, begins to use cosine, or may
+// be from an older export in an index with several tags. Waits for a few seconds before it refuses,
+// because a writer sends the upserts of a row separately.
 absl::Status CheckMissingUpserts(ObjectStore& store, const pb::IndexRecord& index, uint64_t version,
                                  absl::Status& refusal);
 

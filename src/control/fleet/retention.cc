@@ -16,9 +16,11 @@
 namespace flashvec {
 namespace {
 
-// The record of a deleted tag only stops unfinished builds, which end long before this many later
-// builds have started.
+// The record of a deleted tag stops unfinished builds, which end long before this many later builds
+// have started.
 constexpr uint64_t kDeletedTagRetentionBuildCount = 1000;
+// It also makes publications count the tag's upserts, so this many older records remain.
+constexpr size_t kRetainedDeletedTagCount = 64;
 
 // The last build from input files and the last correction of each model tag, and the last
 // compaction of each loaded version; 0 for one whose runner has requested the publication. Until
@@ -100,13 +102,17 @@ void SortByInput(const pb::IndexRecord& index, std::set<uint64_t> retained_input
 }
 
 void ExpireDeletedTags(pb::IndexRecord& index) {
-  auto& tags = *index.mutable_unpublished_tags();
-  for (auto entry = tags.begin(); entry != tags.end();) {
-    const pb::UnpublishedTag& tag = entry->second;
-    const bool has_expired = tag.last_served_version() == 0 &&
-                             index.last_reserved_version() >
-                                 tag.last_reserved_version() + kDeletedTagRetentionBuildCount;
-    entry = has_expired ? tags.erase(entry) : std::next(entry);
+  std::vector<std::pair<uint64_t, std::string>> old_tags;
+  for (const auto& [name, tag] : index.unpublished_tags()) {
+    if (tag.last_served_version() == 0 &&
+        index.last_reserved_version() >
+            tag.last_reserved_version() + kDeletedTagRetentionBuildCount) {
+      old_tags.emplace_back(tag.last_reserved_version(), name);
+    }
+  }
+  std::ranges::sort(old_tags, std::greater<>());
+  for (const auto& [version, name] : old_tags | std::views::drop(kRetainedDeletedTagCount)) {
+    index.mutable_unpublished_tags()->erase(name);
   }
 }
 
