@@ -101,6 +101,31 @@ def test_build_records_no_inherited_column_that_its_input_lacks(cluster, tmp_pat
     assert read_rows(cluster, index, [0, 1]).found.tolist() == [False, True]
 
 
+def test_build_of_the_same_ids_under_the_default_name_keeps_the_id_column(cluster, tmp_path):
+    index = "renamed"
+    columns = {"id": IDS[::-1], "sku": IDS}
+    path = write_table(tmp_path / "items.parquet", **columns, embedding=list(VECTORS))
+    cluster.build(index, path, id_column="sku", **OPTIONS)
+    path = write_table(tmp_path / "items.parquet", id=IDS, embedding=list(VECTORS))
+    cluster.build(index, path, **OPTIONS)
+    cluster.run("delete", index, ids=write_table(tmp_path / "a.parquet", id=[0], sku=[1]))
+    cluster.run("delete", index, ids=write_table(tmp_path / "b.parquet", id=[2]))
+    assert read_rows(cluster, index, [0, 1, 2]).found.tolist() == [True, False, False]
+
+
+@pytest.mark.xfail(
+    reason="the manifest lacks an inferred embedding column", raises=AssertionError, strict=True
+)
+def test_upsert_takes_no_other_column_if_the_build_has_inferred_its_own(cluster, tmp_path):
+    paths = {}
+    for model_tag, vectors in {"v1": VECTORS, "v2": -VECTORS}.items():
+        columns = {"id": IDS, model_tag: list(vectors)}
+        paths[model_tag] = write_table(tmp_path / f"{model_tag}.parquet", **columns)
+        cluster.build("inferred", paths[model_tag], model_tag=model_tag, **OPTIONS)
+    process = cluster.run("upsert", "inferred", input=paths["v2"], model_tag="v1", check=False)
+    assert "--embedding-column" in process.stderr
+
+
 @pytest.mark.parametrize("command", ["delete", "upsert", "build"])
 def test_id_beside_another_spelling_of_the_id_column_is_refused(cluster, tmp_path, command):
     index = f"spelled-{command}"

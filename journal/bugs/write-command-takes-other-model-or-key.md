@@ -12,6 +12,11 @@
 | An attribute that one file of an `upsert` lacked was erased in every tag | The calls named the attributes of all files | Such files are refused in an index with several models |
 | `--input ""` wrote the files of the working directory | An empty path was normalized | It is refused |
 
-**Limits.** The name of an inferred embedding column is not recorded, so an upsert for such a version infers its column too.
+**Regression.** After one build from an export that had the same ids under the name `id`, the manifest forgot `item_id`, and a `delete` with both columns removed 3 rows of the surrogate key.
+An independent test found it. A build of a stored tag without `--allow-space-change` now keeps the inherited name: other vectors for the same ids would be another space.
 
-**Tests.** `test_build_records_no_inherited_column_that_its_input_lacks` and the four tests after it.
+**Limits.** The name of an inferred embedding column is not recorded, so an upsert for such a version infers its column too, and wrote another model's vectors to 50 of 50 rows. The existing field
+cannot hold that name, because later builds inherit it and would refuse parts that name the column differently. A build that changes the key to `id` without `--id-column` keeps the former name if the
+keys share no values or it has `--no-publish`, and one that renames the column with `--allow-space-change` forgets it. Both builds warn.
+
+**Tests.** `test_build_records_no_inherited_column_that_its_input_lacks` and the tests after it.

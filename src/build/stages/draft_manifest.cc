@@ -111,7 +111,11 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   if (history.spec().inherits_embedding_column()) {
     manifest.mutable_source()->set_embedding_column(input.embedding_column());
   }
-  if (history.spec().inherits_id_column()) {
+  // In the served space, the ids are the same key under another name, and later files may have a
+  // surrogate key "id" beside the inherited column.
+  const bool keeps_space =
+      history.spec().has_space_manifest() && !history.spec().allow_space_change();
+  if (history.spec().inherits_id_column() && !keeps_space) {
     manifest.mutable_source()->set_id_column(input.id_column());
   }
   if (input.has_has_unused_id_column()) {
