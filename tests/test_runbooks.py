@@ -212,6 +212,22 @@ def test_adoption_does_not_undo_a_rollback(start_cluster, later_command):
     index.check_rows(index.delete_row(2))
 
 
+@pytest.mark.xfail(
+    reason="no record shows that `publish` has withdrawn an export",
+    raises=AssertionError,
+    strict=True,
+)
+def test_adoption_does_not_undo_the_publication_of_an_earlier_version(start_cluster):
+    cluster = start_cluster(nodes=1, workers=1, settings=SETTINGS)
+    for _ in range(2):
+        build_export(cluster, "items", IDS, embed(1, IDS))
+    back_up_store(cluster)
+    cluster.run("publish", "items", 1)
+    for _ in range(2):
+        build_export(cluster, "items", IDS, embed(1, IDS))
+    assert "which version 2 replaces" not in restore_and_adopt_backup(cluster)
+
+
 @pytest.mark.parametrize("later_command", ["rebuild", "recalibrate"])
 def test_adoption_does_not_undo_the_rollback_of_a_rebuild(start_cluster, later_command):
     index = start_index(start_cluster)

@@ -21,5 +21,7 @@ After a further rebuild and the expiry of the versions in between, nothing recor
 
 **A rolled-back export** returned as the backup's served version once two later builds had ended the state of the rollback. The catalog does not record which export a rollback has withdrawn, but its
 request log shows that there was one since the backup. Only an export that is served or the standby is then published. That misses a rollback without a request id, which the clients always send.
+A rollback of any tag counts, so a version that was never withdrawn can need a manual `publish`. An export that `publish` of an earlier version has withdrawn still returns after two later builds:
+both need a record of the withdrawn exports in the catalog.
 
 **Tests.** `test_adoption_does_not_publish_a_version_of_another_space` and the three tests after it, and `StoreAdoptionTest`.

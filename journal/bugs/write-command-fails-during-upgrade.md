@@ -8,6 +8,9 @@
 
 **Fix.** The schema has no fingerprint while such a node runs.
 
-**Cost.** A command that starts in that period does not notice a later change of the embedding space, as with 0.5.0.
+**Regression.** `set-default` in that period sent 170,000 of 200,000 rows of a running `upsert` to the other model. An independent test found it. In an index with writes, `set-default` is now refused
+until all nodes are upgraded.
 
-**Test.** The finder's script, with the binary of 0.5.0. The repository has no test, because its harness cannot start that release.
+**Cost.** A command that starts in that period does not notice a change of the embedding space after the last node's upgrade, as with 0.5.0.
+
+**Test.** The finders' scripts, with the binary of 0.5.0. The repository has no test, because its harness cannot start that release.

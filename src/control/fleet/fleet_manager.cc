@@ -388,6 +388,10 @@ class EtcdFleetManager final : public FleetManager {
     const RequestKey key(request);
     const auto change_tag = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
       const pb::IndexRecord& index = *catalog.indexes.at(request.index());
+      // The calls of a running `upsert` have no space fingerprint while a node has release 0.5.0.
+      if (index.has_writes() && !IsDefaultTag(index, request.model_tag())) {
+        RETURN_IF_ERROR(catalog.CheckNodesAreUpgraded("stop an upsert for the former default tag"));
+      }
       ASSIGN_OR_RETURN(const auto comparison, CompareWithDefaultVersion(store_, index, request));
       const uint64_t version = FindCurrentVersion(index, request.model_tag());
       return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
