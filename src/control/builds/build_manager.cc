@@ -303,11 +303,15 @@ absl::Status BuildManager::TrimWriteLog(const pb::IndexRecord& index) {
     return logs_->TrimLog(index.name(), /*revision=*/0);
   }
   ASSIGN_OR_RETURN(const LogRange log, logs_->GetRange(index.name()));
-  LogUsage usage = {.head_revision = log.head_revision,
-                    .unix_seconds = std::time(nullptr),
-                    .start_revision = log.start_revision};
   // A later build finds the new trimmed revision in the index record.
   std::unique_lock lock(start_mutex_);
+  const int64_t unix_seconds = std::time(nullptr);
+  if (unix_seconds < last_unix_seconds_) wall_clock_step_time_ = Clock::now();
+  last_unix_seconds_ = unix_seconds;
+  LogUsage usage = {.head_revision = log.head_revision,
+                    .unix_seconds = unix_seconds,
+                    .start_revision = log.start_revision,
+                    .wall_clock_age = Clock::now() - wall_clock_step_time_};
   for (const pb::BuildRecord& build : ListUnfinishedBuilds(index.name())) {
     usage.min_build_revision = std::min(usage.min_build_revision, build.input_revision());
   }

@@ -110,6 +110,9 @@ class BuildManager {
 
   // Held while a build is created, so that `runners_` is in version order.
   std::mutex start_mutex_;
+  // Guarded by `start_mutex_`; see LogUsage::wall_clock_age.
+  int64_t last_unix_seconds_ = 0;
+  TimePoint wall_clock_step_time_ = Clock::now();
   std::mutex runners_mutex_;
   // All unfinished builds, and those that have ended since the last one was started.
   std::vector<RunnerPointer> runners_;

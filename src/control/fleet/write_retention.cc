@@ -13,15 +13,21 @@ namespace {
 // A write expires up to this fraction of the retention period late.
 constexpr int kSamplesPerRetentionPeriod = 16;
 
+// A time that a wrong clock left in the future would never expire.
+void LowerFutureTimes(int64_t unix_seconds, pb::IndexRecord& index) {
+  for (pb::RevisionTime& sample : *index.mutable_revision_times()) {
+    sample.set_unix_seconds(std::min(sample.unix_seconds(), unix_seconds));
+  }
+  for (auto& [version, record] : *index.mutable_versions()) {
+    if (record.unload_unix_seconds() > unix_seconds) record.set_unload_unix_seconds(unix_seconds);
+  }
+}
+
 void AdvanceExpiredRevision(Duration retention, const LogUsage& usage, pb::IndexRecord& index) {
   auto& samples = *index.mutable_revision_times();
   const auto get_age = [&](const pb::RevisionTime& sample) {
     return std::chrono::seconds(usage.unix_seconds - sample.unix_seconds());
   };
-  // A time that a wrong clock left in the future would never expire.
-  for (pb::RevisionTime& sample : samples) {
-    sample.set_unix_seconds(std::min(sample.unix_seconds(), usage.unix_seconds));
-  }
   while (!samples.empty() && get_age(samples[0]) > retention) {
     index.set_expired_revision(samples[0].revision());
     samples.erase(samples.begin());
@@ -44,7 +50,7 @@ void RecordUnloadTimes(int64_t unix_seconds, pb::IndexRecord& index) {
   for (auto& [version, record] : *index.mutable_versions()) {
     if (std::ranges::count(loaded_versions, version) != 0) {
       record.clear_unload_unix_seconds();
-    } else if (!record.has_unload_unix_seconds() || record.unload_unix_seconds() > unix_seconds) {
+    } else if (!record.has_unload_unix_seconds()) {
       record.set_unload_unix_seconds(unix_seconds);
     }
   }
@@ -64,6 +70,10 @@ absl::Status CheckWritesAreRetained(const pb::IndexRecord& index, uint64_t versi
 
 void AdvanceTrimmedRevision(const FleetOptions& options, const LogUsage& usage,
                             pb::IndexRecord& index) {
+  // After a recent step, the clock may be wrong instead of the recorded times.
+  if (usage.wall_clock_age > options.write_retention / kSamplesPerRetentionPeriod) {
+    LowerFutureTimes(usage.unix_seconds, index);
+  }
   AdvanceExpiredRevision(options.write_retention, usage, index);
   RecordUnloadTimes(usage.unix_seconds, index);
   uint64_t revision = std::min(index.expired_revision(), usage.min_build_revision);

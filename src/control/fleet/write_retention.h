@@ -22,6 +22,8 @@ struct LogUsage {
   int64_t unix_seconds = 0;
   // See LogRange.
   uint64_t start_revision = 0;
+  // The time since this leader's wall clock was first read, or last went backward.
+  Duration wall_clock_age{};
 };
 
 // Raises `expired_revision` and `trimmed_revision` as far as `options`, the versions and `usage`

@@ -19,6 +19,7 @@ class WriteRetentionTest : public ::testing::Test {
                                   .stored_version_write_retention = std::chrono::seconds(1000)};
     while (usage_.unix_seconds < unix_seconds) {
       usage_.head_revision = ++usage_.unix_seconds;
+      usage_.wall_clock_age += std::chrono::seconds(1);
       AdvanceTrimmedRevision(options, usage_, index_);
     }
     return index_.trimmed_revision();
@@ -42,6 +43,14 @@ TEST_F(WriteRetentionTest, TrimsAgainAfterAForwardStepOfTheClockIsCorrected) {
   AdvanceTrimmedRevision({}, {.head_revision = 1, .unix_seconds = 1'000'000}, index_);
   EXPECT_EQ(TrimUntil(500), 5);
   EXPECT_GT(TrimUntil(2000), 1890);
+}
+
+TEST_F(WriteRetentionTest, ABriefBackwardStepOfTheClockExpiresNothing) {
+  AddVersion(1, 5);
+  EXPECT_EQ(TrimUntil(50), 0);
+  AdvanceTrimmedRevision({}, {.head_revision = 50, .unix_seconds = -1'000'000}, index_);
+  EXPECT_EQ(TrimUntil(100), 0);
+  EXPECT_EQ(TrimUntil(1000), 5);
 }
 
 TEST_F(WriteRetentionTest, TheRevisionsOfADroppedIndexDoNotCountAsTrimmed) {
