@@ -99,13 +99,35 @@ def test_http_refuses_an_integer_that_a_float_would_round(cluster, bids):
 
 
 @pytest.mark.parametrize("other_bid", [None, 1.5])
-@pytest.mark.parametrize("bid", [-1234567890123456800, 12345678901234567000, 123456789012345670000])
+@pytest.mark.parametrize(
+    "bid",
+    [
+        -1234567890123456800,
+        12345678901234567000,
+        18446744073709552000,
+        25000000000000000000,
+        123456789012345670000,
+    ],
+)
 def test_http_takes_a_large_float_as_javascript_prints_it(cluster, bid, other_bid):
     body = {"ids": [12, 13], "attributes": {"bid": [bid, other_bid]}}
     revision = post_json(cluster, "update", body)["revision"]
     assert read_attributes(cluster, [12])["bid"] == [float(bid)]
     body = {"query": [0] * 4, "k": 200, "filter": {"bid": bid}, "min_revision": revision}
     assert post_json(cluster, "search", body | {"timeout_us": 60_000_000})["ids"] == ["12"]
+
+
+def test_http_keeps_other_literals_beside_a_float_of_20_digits(cluster):
+    post_json(cluster, "update", {"ids": [12, 13], "attributes": {"bid": [25 * 10**18, 10**20]}})
+    assert read_attributes(cluster, [12, 13])["bid"] == [2.5e19, 1e20]
+    name = 'a" 25000000000000000000 '
+    with pytest.raises(urllib.error.HTTPError, match="400") as error:
+        post_json(cluster, "update", {"attributes": {"bid": [25 * 10**18]}, name: 1})
+    assert " 25000000000000000000 ' is no field" in error.value.read().decode()
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        post_json(cluster, "update", {"ids": [12], "attributes": {"bid": [25 * 10**18 + 1]}})
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        post_json(cluster, "update", {"ids": [12], "attributes": {"creator": [25 * 10**18]}})
 
 
 def test_http_keeps_an_integer_that_has_the_digits_of_a_float(cluster):

@@ -1,6 +1,8 @@
 #include "serve/json/request_json.h"
 
+#include <algorithm>
 #include <limits>
+#include <string>
 
 #include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
@@ -9,6 +11,7 @@
 
 #include "serve/json/attribute_json.h"
 #include "serve/json/filter_json.h"
+#include "serve/json/float_literal.h"
 #include "util/name.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -217,6 +220,32 @@ class RequestReader {
   int matrix_column_count_ = 0;
 };
 
+// Whether `token` is a float from 2^64 to 1e20 in the form that ParseLargeFloatLiteral accepts.
+// simdjson reports NUMBER_ERROR for it, but parses its negation as a big integer.
+bool IsOverflowingFloatLiteral(std::string_view token, simdjson::dom::parser& parser) {
+  constexpr std::string_view kMaxUint64 = "18446744073709551615";
+  if (token.size() != kMaxUint64.size() || token <= kMaxUint64) return false;
+  const absl::StatusOr<JsonValue> value = ParseJsonText(parser, absl::StrCat("-", token));
+  return value.ok() && ParseLargeFloatLiteral(*value).has_value();
+}
+
+// Returns `text` with the exponent 0 after each such literal outside strings.
+std::string AppendFloatExponents(std::string_view text, simdjson::dom::parser& parser) {
+  std::string result;
+  for (size_t begin = 0, end = 0; begin < text.size(); begin = end) {
+    if (text[begin] == '"') {
+      end = begin + 1;
+      while (end < text.size() && text[end] != '"') end += text[end] == '\\' ? 2 : 1;
+      ++end;
+    } else {
+      end = std::max(begin + 1, text.find_first_not_of("0123456789+-.eE", begin));
+    }
+    const std::string_view token = text.substr(begin, end - begin);
+    absl::StrAppend(&result, token, IsOverflowingFloatLiteral(token, parser) ? "e0" : "");
+  }
+  return result;
+}
+
 }  // namespace
 
 absl::Status ParseRequestJson(
@@ -229,8 +258,10 @@ absl::Status ParseRequestJson(
   simdjson::dom::parser parser;
   // An integer literal beyond 64 bits may stand for a float.
   parser.number_as_string(true);
-  ASSIGN_OR_RETURN(const JsonValue root, ParseJsonText(parser, text));
-  RETURN_IF_ERROR(RequestReader(is_float_attribute, request).ReadFields(root));
+  absl::StatusOr<JsonValue> root = ParseJsonText(parser, text);
+  if (!root.ok()) root = ParseJsonText(parser, AppendFloatExponents(text, parser));
+  RETURN_IF_ERROR(root.status());
+  RETURN_IF_ERROR(RequestReader(is_float_attribute, request).ReadFields(*root));
   if (request.GetReflection()->GetString(request, index_field) == index) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrCat("index differs from '", index, "', which the path names"));
