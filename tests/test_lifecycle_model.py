@@ -37,8 +37,9 @@ def test_write_command_is_repeated_after_its_attribute_is_removed(start_cluster)
         [back_up_store, build_same_model],
         [back_up_store, change_space],
         [build_same_model, back_up_store, roll_back, derive_version],
+        [back_up_store, build_same_model, build_same_model, roll_back],
     ],
-    ids=["later_export", "other_space", "rollback"],
+    ids=["later_export", "other_space", "rollback", "rollback_to_later_export"],
 )
 def test_backup_lacks_the_served_version(start_cluster, steps):
     seed = 1

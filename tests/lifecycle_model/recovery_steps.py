@@ -101,14 +101,15 @@ def back_up_store(scenario):
     for name in ("controller0", "worker0"):
         scenario.cluster.resume(name)
     scenario.backup = scenario.model.copy_state()
+    scenario.has_rollback_since_backup = False
 
 
-def predict_replacement_export(model, previous_model, tag, backed_up_version):
+def predict_replacement_export(scenario, previous_model, tag, backed_up_version):
     """Returns the `export_number` that the adoption must publish for `tag`, or None.
 
-    `model` has the versions of the backup, which lacks the served version of `previous_model`.
+    `scenario.model` has the backup's versions, but not the served version of `previous_model`.
     """
-    lost_version = previous_model.get_version(tag)
+    model, lost_version = scenario.model, previous_model.get_version(tag)
     intact_exports = {
         version.export_number
         for version in model.versions.values()
@@ -116,7 +117,10 @@ def predict_replacement_export(model, previous_model, tag, backed_up_version):
         and version.export_number <= lost_version.export_number
         and version.base_revision >= model.trimmed_revision
     }
-    preferences = (lost_version, previous_model.get_version(tag, "standby"), backed_up_version)
+    preferences = [lost_version, previous_model.get_version(tag, "standby")]
+    # A rollback of any tag may have withdrawn the export that the backup serves.
+    if not scenario.has_rollback_since_backup:
+        preferences.append(backed_up_version)
     exports = (version.export_number for version in preferences if version)
     return next((number for number in exports if number in intact_exports), None)
 
@@ -124,7 +128,7 @@ def predict_replacement_export(model, previous_model, tag, backed_up_version):
 def find_replacement(scenario, previous_model, tag, backed_up_version):
     """Returns the version that replaces the lost one, which may need a publication, or None."""
     model = scenario.model
-    expected_export = predict_replacement_export(model, previous_model, tag, backed_up_version)
+    expected_export = predict_replacement_export(scenario, previous_model, tag, backed_up_version)
     for info in scenario.get_index_info().versions:
         version = model.versions.get(info.version)
         if version and version.tag == tag and get_state_name(info) == "serving":
@@ -167,6 +171,7 @@ def restore_backup(scenario):
         model.denied_ids = previous_model.denied_ids
     scenario.admin.release(INDEX)
     model.paused_tags.clear()
+    model.published_tags |= previous_model.published_tags
     model.expired_revision = max(model.expired_revision, previous_model.expired_revision)
     model.lost_versions |= previous_model.lost_versions | previous_model.versions.keys()
     model.lost_versions -= model.versions.keys()

@@ -169,6 +169,8 @@ class IndexModel:
     roles: dict = field(default_factory=dict)
     denied_ids: set = field(default_factory=set)
     paused_tags: set = field(default_factory=set)
+    # The tags that are or were served.
+    published_tags: frozenset = frozenset()
 
     def is_being_trimmed(self, revision):
         """Whether the log may lose the writes after `revision` at any time."""
@@ -203,6 +205,7 @@ class IndexModel:
         for state, version in versions_by_state.items():
             if version is not None:
                 self.roles[tag, state] = version.origin
+                self.published_tags |= {tag}
 
     def copy_state(self):
         return dataclasses.replace(

@@ -41,6 +41,7 @@ class Scenario:
         self.model = IndexModel(profile.first_tag)
         # The model at the time of the backup.
         self.backup = None
+        self.has_rollback_since_backup = False
         # The writes that a restore or a repair has given up.
         self.lost_writes = []
         # The log object of each write, by revision.

@@ -42,10 +42,17 @@ def is_uncountable_change(model, version, refusal, is_rollback=False):
 def may_lack_trimmed_upserts(model, version, refusal):
     """Whether the log may lack upserts for another tag that only the served export has."""
     served = model.get_version(version.tag)
+    if "trimmed writes" not in refusal or served is None:
+        return False
+    # An export without `--as-of-revision` may have any write from before its build.
+    served_revision = served.export_revision or served.start_revision
+    is_older_export = version.export_number < served.export_number or (
+        version.export_number > served.export_number and version.export_revision < served_revision
+    )
     return (
-        "trimmed writes" in refusal
-        and served is not None
-        and version.export_number != served.export_number
+        is_older_export
+        and bool(model.published_tags - {version.tag})
+        and version.origin != model.roles.get((version.tag, "standby"))
         and version.export_revision < max(model.trimmed_revision, model.expired_revision)
     )
 
@@ -216,6 +223,7 @@ def roll_back(scenario):
             scenario.admin.rollback(INDEX, tag, allow_missing_upserts=True)
         model.replace_roles(tag, serving=standby, rolled_back=model.get_version(tag))
         model.paused_tags.add(tag)
+        scenario.has_rollback_since_backup = True
         if scenario.random.random() < 0.6:
             release_tag(scenario, tag)
     else:
