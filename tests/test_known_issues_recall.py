@@ -103,3 +103,26 @@ def test_new_model_with_the_same_distribution_and_new_ids_is_refused(start_clust
     build_export(cluster, "items", ids, vectors, **options)
     build = build_export(cluster, "items", ids + 2000, vectors @ rotation, check=False, **options)
     assert build.returncode != 0
+
+
+@pytest.mark.xfail(
+    reason="the codes hide the density of the group, or the precise lists exceed one batch",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize(("match_count", "k"), [(1500, 25), (60, 10)])
+def test_filtered_answer_that_splits_near_duplicates_reaches_the_target(
+    start_cluster, match_count, k
+):
+    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
+    random, products = np.random.default_rng(11), np.arange(30_000)
+    products[:match_count] -= products[:match_count] % 30
+    base = generate_vectors(random, len(products))[products]
+    base += np.float32(0.0003 * base.std() * random.normal(size=base.shape))
+    log, queries = np.split(generate_vectors(random, 1500), [1000])
+    attributes = {"category": np.arange(len(base)) // match_count}
+    options = {"k_range": "10:100", "max_excluded_ids": 0}
+    index = ScoredIndex(cluster, "items", "l2", base, attributes, log, **options)
+    is_eligible = attributes["category"] == 0
+    counts = index.count_hits(queries, k, is_eligible, filter={"category": 0})
+    assert estimate_recall(*counts)[0] >= TARGET

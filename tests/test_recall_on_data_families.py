@@ -103,3 +103,24 @@ def test_filtered_queries_among_near_duplicates_reach_the_target(cluster):
         assert not misses_target(
             *index.count_hits(vectors[-300:], k, is_eligible, filter=condition)
         )
+
+
+@pytest.mark.parametrize("noise", [0, 0.0003])
+def test_duplicates_do_not_make_a_selective_filter_scan_the_precise_tier(cluster, noise):
+    generator, family = np.random.default_rng(0), DataFamily(1)
+    group_sizes = generator.choice([1, 2], 60_000, p=[0.9, 0.1])
+    products = np.repeat(np.arange(60_000), group_sizes)[:60_000]
+    vectors = family.generate_rows(60_000)[0][products]
+    vectors += np.float32(noise * vectors.std() * generator.normal(size=vectors.shape))
+    attributes = {"seller": generator.integers(1000, size=60_000)[products]}
+    name, queries = f"sellers-{int(noise > 0)}", family.generate_queries(700)[0]
+    options = {"k_range": "1:10", "max_excluded_ids": 0, "selective_attribute": "seller"}
+    index = ScoredIndex(cluster, name, "l2", vectors, attributes, queries[200:], **options)
+    request = {"filter": {"seller": 0}, "timeout": 60}
+    for k in (1, 3):
+        results = index.client.search_batch(name, queries[:200], k, **request)
+        list_counts = [result.cost.lists_scanned for result in results]
+        assert max(list_counts) <= 8 * np.median(list_counts)
+        is_eligible = attributes["seller"] == 0
+        assert not misses_target(*index.count_hits(queries[:200], k, is_eligible, **request))
+    cluster.run("drop", name)

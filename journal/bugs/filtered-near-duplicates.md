@@ -26,4 +26,15 @@ At k = 3, the log's queries of family 21 read 93 lists instead of 62. At k = 10 
 
 **Limit.** A version without precise lists is unchanged: the sum is too noisy to refuse a query for. Such a version refused k = 1 on family 3.
 
-**Test.** `test_filtered_queries_among_near_duplicates_reach_the_target`.
+**Regression.** An independent test found that the rule also applied to a selective filter. The precise tier has no value lists, so with 300 matches among
+400,000 rows, a query read up to 6,189 lists instead of 32, and 7% of the queries were refused at 20 ms. The rule now applies only if the first batch of
+precise lists is expected to hold the sample's matches. That case reads 32 lists again, with a recall of at least 0.996 for exact and for near duplicates.
+Ignoring equal distances was not tried, because near duplicates caused the same scan (1,037 lists instead of 7 in the test).
+
+**Open.** Both cases have a filter whose matches are all in groups of 30 near duplicates, among 30,000 rows.
+
+- 60 matches have a recall of 0.59 at k = 10, as they had before the rule. Without the limit of one batch, it was 0.71.
+- 1,500 matches have 0.87 at k = 25, with or without the rule. Probably the errors of the codes spread the group's estimated distances, and so hide its density.
+
+**Tests.** `test_filtered_queries_among_near_duplicates_reach_the_target`, `test_duplicates_do_not_make_a_selective_filter_scan_the_precise_tier`, and the
+expected failure `test_filtered_answer_that_splits_near_duplicates_reaches_the_target`.

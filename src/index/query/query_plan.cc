@@ -52,6 +52,19 @@ constexpr double kMinUnreadMissShare = 0.15;
 constexpr size_t kPreciseRowsPerResult = 8;
 constexpr size_t kMinPreciseSampleFactor = 8;
 
+// Whether the precise lists that replace `list_count` scanned lists are expected to hold
+// `match_count` matches of the filter. The precise tier has no value lists, so its cost is
+// inversely proportional to the filter's row share.
+bool FitsInPreciseBatch(const RoutingData& routing, const QuerySpec& query, size_t match_count,
+                        size_t list_count) {
+  if (query.filter == nullptr) return true;
+  const double precise_list_count = std::max<double>(
+      kMaxListGrowth * list_count, kMinPreciseSampleFactor * GetMinSampleSize(*routing.promise));
+  return precise_list_count * routing.precise_codec->list_capacity() *
+             query.filter->EstimateRowShare() >=
+         static_cast<double>(match_count);
+}
+
 }  // namespace
 
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
@@ -523,7 +536,8 @@ bool QueryPlan::PlanForMisses(const MergedResult& sample, ListDemand& demand) {
   inputs.added_miss_rate = state_.added_miss_rate;
   inputs.miss_factor = 1U << 2 * planner_.GetShortfallStrictness();
   if (inputs.checks_codes && CanUsePreciseLists() &&
-      EndsAmongNearDuplicates(sample, query_.k, allowed_rate)) {
+      EndsAmongNearDuplicates(sample, query_.k, allowed_rate) &&
+      FitsInPreciseBatch(routing_, query_, sample.ids.size(), scans_.CountLists())) {
     SwitchToPreciseLists(demand);
     return true;
   }
