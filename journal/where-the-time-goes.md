@@ -108,9 +108,22 @@ On an idle Zen 5 VM, 56b43d33 held the service level in two of six trials of 60 
 | 3,600 | 0.59%, 0.078%, 0.12% | 4.8 to 5.6 | 0.61%, 0.54%, 0.39%; 6.2 to 6.4 |
 | 2,800 | 0.15%, 0.12%, 0.043% | 4.3 to 4.5 | Not run |
 
-[Three undisturbed rounds](../docs/benchmarks.md#20-nodes) of 40f3984d on Zen 3 followed, in which the cores waited under 3 s for the host in each run. They confirm the first table:
-a query takes 3.5 to 3.7 ms of CPU time at every rate, so 20 cores saturate at about 5,500 queries/s, and the aim of 5,060 would need the service level at 92% utilization.
-At 3,100 queries/s the misses fell sixfold against 0.5.0, but stay above 0.1%. The goodput of 2,300 is 2.4 times below the cores' limit, and 4 times below the drives'.
+Three undisturbed rounds of 40f3984d on Zen 3 followed, in which the cores waited under 3 s for the host in each run. The two commits got different seeds, and bold trials missed the service level.
+
+| Each round | 40f3984d | 0.5.0 |
+| --- | --- | --- |
+| Missed in 60 s at 1,500/s | 0.028%, 0.022%, 0.029% | 0.042%, **0.13%**, 0.085% |
+| At 2,300/s | 0.043%, **0.17%**, 0.071% | **0.24%, 0.38%, 0.30%** |
+| At 3,100/s | **0.17%, 0.17%, 0.15%** | **1.1%, 0.93%, 0.95%** |
+| Mean ms at 2,300/s | 4.3 to 4.5 | 5.4 to 5.7 |
+| MB per query at 2,300/s | 3.2 to 3.3 | 4.3 to 4.5 |
+| Mean recall of 500 queries | 0.916, 0.905, 0.906 | 0.908, 0.909, 0.916 |
+| Saturation with 640 requests in flight, queries/s | 5,445, 5,534, 5,289 | 5,237, 4,876, 5,063 |
+| CPU ms at saturation | 3.5 to 3.6 | 3.5 to 3.9 |
+
+[The manual](../docs/benchmarks.md#20-nodes) has three more, of d42d8934. Both confirm the first table:
+a query takes about 3.6 ms of CPU time at every rate, so 20 cores saturate at about 5,400 queries/s, and the aim of 5,060 would need the service level at 94% utilization.
+At 3,100 queries/s the misses fell sixfold against 0.5.0, but stay above 0.1%. The goodput of 2,300 is 2.3 times below the cores' limit, and 4 times below the drives'.
 
 ### The build after it
 
