@@ -113,17 +113,42 @@ def test_build_of_the_same_ids_under_the_default_name_keeps_the_id_column(cluste
     assert read_rows(cluster, index, [0, 1, 2]).found.tolist() == [True, False, False]
 
 
-@pytest.mark.xfail(
-    reason="the manifest lacks an inferred embedding column", raises=AssertionError, strict=True
-)
 def test_upsert_takes_no_other_column_if_the_build_has_inferred_its_own(cluster, tmp_path):
     paths = {}
     for model_tag, vectors in {"v1": VECTORS, "v2": -VECTORS}.items():
         columns = {"id": IDS, model_tag: list(vectors)}
         paths[model_tag] = write_table(tmp_path / f"{model_tag}.parquet", **columns)
         cluster.build("inferred", paths[model_tag], model_tag=model_tag, **OPTIONS)
-    process = cluster.run("upsert", "inferred", input=paths["v2"], model_tag="v1", check=False)
-    assert "--embedding-column" in process.stderr
+    for model_tag, other_tag in [("v1", "v2"), ("v2", "v1")]:
+        error = cluster.run_failing(
+            "upsert", "inferred", input=paths[other_tag], model_tag=model_tag
+        )
+        assert f"the column '{model_tag}', which the file lacks" in error
+    assert cluster.connect().get_revision("inferred") == 0
+    cluster.run("upsert", "inferred", input=paths["v1"], model_tag="v1")
+    path = write_table(tmp_path / "renamed.parquet", id=IDS, renamed=list(VECTORS))
+    cluster.run("upsert", "inferred", input=path, model_tag="v1", embedding_column="renamed")
+    np.save(tmp_path / "matrix.npy", VECTORS)
+    cluster.run(
+        "upsert", "inferred", input=tmp_path / "matrix.npy", model_tag="v1", row_index_ids=True
+    )
+
+
+def test_inferred_column_is_kept_until_the_next_export(cluster, tmp_path):
+    index = "kept"
+    old_path = write_table(tmp_path / "old.parquet", id=IDS, old=list(VECTORS))
+    new_path = write_table(tmp_path / "new.parquet", id=IDS, new=list(VECTORS))
+    cluster.build(index, old_path, model_tag="v1", **OPTIONS)
+    # An index with one model accepts any name.
+    revision = cluster.run_json("upsert", index, input=new_path)["revision"]
+    cluster.build(index, new_path, model_tag="v2", as_of_revision=revision, **OPTIONS)
+    for row, retrains in enumerate([False, True]):
+        cluster.connect().delete(index, [row], timeout=60)
+        cluster.run("rebuild", index, *(["--retrain"] if retrains else []), model_tag="v1")
+        assert "'old'" in cluster.run_failing("upsert", index, input=new_path, model_tag="v1")
+    cluster.build(index, new_path, model_tag="v1", **OPTIONS)
+    assert "'new'" in cluster.run_failing("upsert", index, input=old_path, model_tag="v1")
+    cluster.run("upsert", index, input=new_path, model_tag="v1")
 
 
 @pytest.mark.parametrize("command", ["delete", "upsert", "build"])

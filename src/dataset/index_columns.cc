@@ -22,11 +22,19 @@ std::string NormalizeColumnName(std::string name) {
   return absl::AsciiStrToLower(name);
 }
 
+absl::Status MakeAbsentEmbeddingError(std::string_view column) {
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the model has the vectors of the column '%s', which the file lacks, and another column may "
+      "hold those of another model of the index; pass --embedding-column",
+      column));
+}
+
 }  // namespace
 
 IndexColumns GetIndexColumns(const pb::VersionManifest& manifest) {
   const pb::InputSource& source = manifest.source();
-  IndexColumns columns{source.id_column(), source.embedding_column()};
+  IndexColumns columns{source.id_column(), source.embedding_column(),
+                       source.inferred_embedding_column()};
   columns.may_have_unused_id_column =
       source.has_has_unused_id_column()
           ? source.has_unused_id_column()
@@ -94,10 +102,15 @@ absl::StatusOr<std::string> InheritEmbeddingColumn(const IndexColumns& index,
   if (column == index.embedding_column || column_names.empty() || !index.has_other_models) {
     return column;
   }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "the model has the vectors of the column '%s', which the file lacks, and another column may "
-      "hold those of another model of the index; pass --embedding-column",
-      index.embedding_column));
+  return MakeAbsentEmbeddingError(index.embedding_column);
+}
+
+absl::Status CheckInferredEmbeddingColumn(const IndexColumns& index, const std::string& name) {
+  const std::string& expected_name = index.inferred_embedding_column;
+  if (!index.has_other_models || expected_name.empty() || name.empty() || name == expected_name) {
+    return absl::OkStatus();
+  }
+  return MakeAbsentEmbeddingError(expected_name);
 }
 
 absl::Status CheckSameKindOfEmbedding(std::string_view path, const std::string& name,

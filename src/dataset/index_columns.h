@@ -18,6 +18,8 @@ struct IndexColumns {
   // Empty unless an option of the build named them.
   std::string id_column;
   std::string embedding_column;
+  // The column that the build read without such an option, if the version records it.
+  std::string inferred_embedding_column;
   // Whether the input of the build may have had a column "id" with other values than the ids.
   bool may_have_unused_id_column = false;
   // Whether the index has or had another model, whose vectors may be in another column.
@@ -49,6 +51,10 @@ absl::StatusOr<std::string> InheritIdColumn(const IndexColumns& index,
 // the default could select those of another.
 absl::StatusOr<std::string> InheritEmbeddingColumn(const IndexColumns& index,
                                                    std::span<const std::string> column_names);
+
+// Applies the rule of InheritEmbeddingColumn to the inferred column of `index`. `name` is the
+// column that the reader of a file inferred, and is empty for a matrix.
+absl::Status CheckInferredEmbeddingColumn(const IndexColumns& index, const std::string& name);
 
 // Parts may name their embedding column differently, but users or queries are not items. `name` is
 // that of the file at `path`, and `first_name` that of the first file.

@@ -231,6 +231,11 @@ absl::StatusOr<WriteInput> WriteInput::Open(WriteInputOptions options) {
           "upsert them separately",
           first_file.input.path, file.input.path));
     }
+    if (file.reader_options.embedding_column.empty()) {
+      RETURN_IF_ERROR(AddContext(
+          CheckInferredEmbeddingColumn(input.options_.index_columns, file.embedding_column),
+          file.input.path));
+    }
     // The rows of the file that lacks an attribute would set it to null, in every model tag.
     const bool is_update = input.options_.dimension == 0;
     if ((is_update || has_other_models) && names != first_file.reader_options.attribute_columns) {

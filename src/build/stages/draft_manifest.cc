@@ -111,6 +111,7 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   if (history.spec().inherits_embedding_column()) {
     manifest.mutable_source()->set_embedding_column(input.embedding_column());
   }
+  manifest.mutable_source()->set_inferred_embedding_column(input.inferred_embedding_column());
   // In the served space, the ids are the same key under another name, and later files may have a
   // surrogate key "id" beside the inherited column.
   const bool keeps_space =

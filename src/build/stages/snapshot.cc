@@ -131,6 +131,15 @@ absl::Status CheckInheritedColumns(const pb::BuildSpec& spec, const pb::Snapshot
   return absl::OkStatus();
 }
 
+// Returns Snapshot.inferred_embedding_column.
+std::string FindCommonEmbeddingColumn(std::span<const InspectedFile> files) {
+  std::set<std::string> names;
+  for (const InspectedFile& file : files) {
+    if (file.row_count > 0) names.insert(file.schema.embedding_column);
+  }
+  return names.size() == 1 ? *names.begin() : "";
+}
+
 absl::Status CheckInheritedAttributes(const pb::BuildSpec& spec, const InspectedFile& file) {
   if (!spec.inherits_attribute_columns()) return absl::OkStatus();
   const std::vector<std::string> inputs(spec.inputs().begin(), spec.inputs().end());
@@ -388,6 +397,9 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   if (default_attribute_types != nullptr) {
     ASSIGN_OR_RETURN(*default_attribute_types,
                      ChooseDefaultAttributeTypes(options, served_types, files));
+  }
+  if (snapshot.embedding_column().empty() && !snapshot.is_query_log()) {
+    snapshot.set_inferred_embedding_column(FindCommonEmbeddingColumn(files));
   }
   VectorSchema schema;
   for (InspectedFile& file : files) {

@@ -19,6 +19,7 @@ pb::Snapshot DescribeStoredRows(const pb::Snapshot& input, BlobSpan segments,
   snapshot.set_element_type(input.element_type());
   snapshot.set_has_ids(input.has_ids());
   snapshot.set_embedding_column(input.embedding_column());
+  snapshot.set_inferred_embedding_column(input.inferred_embedding_column());
   snapshot.set_id_column(input.id_column());
   if (input.has_has_unused_id_column()) {
     snapshot.set_has_unused_id_column(input.has_unused_id_column());
