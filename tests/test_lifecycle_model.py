@@ -31,6 +31,12 @@ def test_write_command_is_repeated_after_its_attribute_is_removed(start_cluster)
     run_steps(start_cluster, seed, profile, steps[:8])
 
 
+def test_older_export_is_checked_in_an_index_that_was_created_again(start_cluster):
+    seed = 241
+    profile, steps = draw_plan(seed)
+    run_steps(start_cluster, seed, profile, steps[:23])
+
+
 @pytest.mark.parametrize(
     "steps",
     [

@@ -481,7 +481,9 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
       (has_served_upserts || WasServed(index, model_tag, version))) {
     // The export may have begun between the two upserts of a row. For a new tag, an earlier upsert
     // is more likely a backfill.
-    scope.lookback_revision = index.trimmed_revision();
+    ASSIGN_OR_RETURN(const LogRange log, ReadLogRange(store, index.name()));
+    // The log of an index that was created again starts above 0 without being trimmed.
+    scope.lookback_revision = std::max(index.trimmed_revision(), log.start_revision);
     ASSIGN_OR_RETURN(rows,
                      DescribeMissingRows(store, index.name(), scope, manifest.has_signed_ids()));
   }
