@@ -144,4 +144,8 @@ None found anything. The log's fuzzer at first had no float, time or list attrib
 
 ASan and UBSan ran at ba9c2796 on the unit tests of `serve`, `rpc`, `dispatch`, `client` and `writelog`, and on 134 cluster tests of large requests, caps, HTTP, lookups, writes and readiness.
 They reported nothing. The run had the lowest priority on a saturated machine. One unit test failed and passed three repetitions, and three cluster tests failed and were not repeated: one on a deadline,
-and one because queries were unavailable. The other tests and TSan did not run.
+and one because queries were unavailable. The other tests did not run.
+
+TSan later ran the unit tests at the lowest priority, on the code of 40f3984d or shortly after it. Ten of the 14 suites passed without a report. `index`, `catalog` and `build` reached their timeout of 1,800 s, and
+their reports were not kept. `control` passed its tests with reports: in a repetition, three were the construction of spdlog's registry, a function-local static of an uninstrumented library, which is
+now suppressed. Five were inside Arrow's allocator, which `sanitize.sh` replaces and that repetition did not.

@@ -730,3 +730,17 @@ def test_upserts_from_before_a_model_existed_hide_no_row_that_an_unpublished_tag
     cluster.run("unpublish", "undone", model_tag="v1")
     client.upsert("undone", IDS[:20], embed(2, IDS[:20], edition=1))
     assert "lacks 20 rows" in cluster.run("publish", "undone", 1, check=False).stderr
+
+
+@pytest.mark.xfail(
+    reason="the upsert belongs to a space without the attribute", raises=AssertionError, strict=True
+)
+def test_omitted_attribute_is_erased_in_another_space_of_the_same_tag(cluster):
+    index = "omitted_in_space"
+    build_export(cluster, index, IDS, embed(1, IDS), {"price": IDS})
+    options = {"allow_space_change": True, "allow_schema_change": True, "attribute_columns": ""}
+    build_export(cluster, index, IDS, embed(2, IDS), **options)
+    client = cluster.connect()
+    client.upsert(index, [5], embed(2, [5], edition=1))
+    cluster.run("rollback", index, allow_missing_upserts=True)
+    assert client.get(index, [5], timeout=60).attributes["price"].tolist() == [None]
