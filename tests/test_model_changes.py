@@ -732,6 +732,23 @@ def test_upserts_from_before_a_model_existed_hide_no_row_that_an_unpublished_tag
     assert "lacks 20 rows" in cluster.run("publish", "undone", 1, check=False).stderr
 
 
+@pytest.mark.parametrize("older_revision", [0, None])
+def test_older_export_needs_the_rows_upserted_for_the_former_space(cluster, older_revision):
+    index = f"former_space_{older_revision}".lower()
+    build_export(cluster, index, IDS, embed(1, IDS))
+    client, all_ids = cluster.connect(), np.union1d(IDS, WRITTEN_IDS)
+    new_ids = all_ids[ROW_COUNT:]
+    revision = client.upsert(index, new_ids, embed(1, new_ids))
+    options = {"as_of_revision": revision, "allow_space_change": True}
+    build_export(cluster, index, all_ids, embed(2, all_ids), **options)
+
+    options = {"as_of_revision": older_revision, "check": False}
+    assert "lacks 20 rows" in build_export(cluster, index, IDS, embed(2, IDS), **options).stderr
+    assert_vectors(client, index, new_ids, embed(2, new_ids))
+    for as_of_revision in (revision, None):
+        build_export(cluster, index, all_ids, embed(2, all_ids), as_of_revision=as_of_revision)
+
+
 @pytest.mark.xfail(
     reason="the upsert belongs to a space without the attribute", raises=AssertionError, strict=True
 )

@@ -318,6 +318,12 @@ std::set<std::string> ListOtherTags(const pb::IndexRecord& index, const std::str
   return names;
 }
 
+// Whether the log can have upserts of another tag, or of a former embedding space of the same tag.
+bool MayHaveOtherModels(const pb::IndexRecord& index, const pb::VersionRecord& record) {
+  return GetWriteSchema(record).space_id != 0 ||
+         !ListOtherTags(index, record.summary().model_tag()).empty();
+}
+
 bool WasServed(const pb::IndexRecord& index, const std::string& model_tag, uint64_t version) {
   const auto tag = index.tags().find(model_tag);
   const auto unpublished = index.unpublished_tags().find(model_tag);
@@ -442,12 +448,12 @@ absl::StatusOr<std::string> DescribeMissingUpserts(ObjectStore& store, const pb:
       served_version != 0 ? &index.versions().at(served_version) : nullptr;
   const bool has_served_upserts = served != nullptr && HasUpsertsOf(record, *served);
   const std::set<std::string> other_tags = ListOtherTags(index, model_tag);
-  if (has_served_upserts && other_tags.empty()) return "";
+  if (has_served_upserts && !MayHaveOtherModels(index, record)) return "";
   const bool has_every_vector = served != nullptr && HasVectorsOf(record, *served);
 
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));
   RevisionRange range;
-  if (!other_tags.empty()) {
+  if (has_served_upserts || !other_tags.empty()) {
     ASSIGN_OR_RETURN(range, FindRevisionsAfterExport(store, index, record, manifest, served));
   }
   if (has_served_upserts && range.IsEmpty()) return "";
@@ -538,13 +544,13 @@ absl::StatusOr<std::string> DescribeOmittedRows(ObjectStore& store, const pb::In
 }
 
 // Describes the served rows that an export of unknown revision lacks, among those that were
-// upserted only for another tag before its build, or returns an empty string.
+// upserted only for another model before its build, or returns an empty string.
 absl::StatusOr<std::string> DescribeUnexportedRows(ObjectStore& store, const pb::IndexRecord& index,
                                                    uint64_t version) {
   const pb::VersionRecord& record = index.versions().at(version);
   const std::string& model_tag = record.summary().model_tag();
   const uint64_t served_version = FindCurrentVersion(index, model_tag);
-  if (served_version == 0 || ListOtherTags(index, model_tag).empty()) return "";
+  if (served_version == 0 || !MayHaveOtherModels(index, record)) return "";
   const pb::VersionRecord& served = index.versions().at(served_version);
   if (GetInputVersion(record) == GetInputVersion(served)) return "";
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(record)));

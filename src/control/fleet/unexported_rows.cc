@@ -16,6 +16,7 @@
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "writelog/log_reader.h"
+#include "writelog/write_record.h"
 
 namespace flashvec {
 namespace {
@@ -36,13 +37,13 @@ void KeepLatestCandidates(RevisionById& candidates) {
   }
 }
 
-// Returns the latest undeleted ids with an upsert up to `max_revision`, and none for `model_tag`.
+// Returns the latest undeleted ids with an upsert up to `max_revision`, and none for `schema`.
 absl::StatusOr<std::vector<uint64_t>> ListCandidateIds(ObjectStore& store,
                                                        const pb::IndexRecord& index,
-                                                       std::string_view model_tag,
+                                                       const WriteSchema& schema,
                                                        uint64_t max_revision) {
   RevisionById candidates;
-  // Recently upserted for `model_tag`. An id that is cleared from it only costs a lookup.
+  // Recently upserted for `schema`. An id that is cleared from it only costs a lookup.
   absl::flat_hash_set<uint64_t> received_ids;
   const auto add_record = [&](const pb::WriteRecord& record) {
     if (record.kind() == pb::WRITE_KIND_UPDATE) return absl::OkStatus();
@@ -50,7 +51,8 @@ absl::StatusOr<std::vector<uint64_t>> ListCandidateIds(ObjectStore& store,
       if (record.kind() == pb::WRITE_KIND_DELETE) {
         candidates.erase(id);
         received_ids.erase(id);
-      } else if (record.model_tag() == model_tag) {
+      } else if (record.model_tag() == schema.model_tag &&
+                 schema.ContainsSpace(record.space_id())) {
         candidates.erase(id);
         received_ids.insert(id);
       } else if (record.revision() <= max_revision && !received_ids.contains(id)) {
@@ -101,7 +103,7 @@ absl::StatusOr<std::vector<uint64_t>> FindUnexportedRows(ObjectStore& store,
   const uint64_t max_revision =
       std::min(manifest.unknown_revision().max_revision(), served->base_revision());
   ASSIGN_OR_RETURN(std::vector<uint64_t> ids,
-                   ListCandidateIds(store, index, manifest.model_tag(), max_revision));
+                   ListCandidateIds(store, index, GetWriteSchema(manifest), max_revision));
   ASSIGN_OR_RETURN(const auto exported_ids, FindStoredIds(store, manifest, ids));
   std::erase_if(ids, [&](uint64_t id) { return exported_ids.contains(id); });
   const auto served_ids = FindStoredIds(store, *served, ids);
